@@ -34,12 +34,12 @@ public final class RowsBuilder {
   private long[] words = new long[16 * RoutedRows.WORDS];
   private int[] schemaIndexes = new int[16];
   private long[] entries = new long[16];
+  private boolean anyEntry;
   private Schema[] schemas = new Schema[16];
   private int count;
   private int schemaCount;
   private int points;
   private long bytes;
-  private int sentBytes;
   private long namesBytes;
   private long schemaHeapBytes;
 
@@ -129,20 +129,21 @@ public final class RowsBuilder {
   }
 
   /**
-   * Takes in a key in the form in which it was sent. That has from one to {@link
-   * Rows#MAX_KEY_BYTES} bytes, and stays where it is in the body until the rows are built.
+   * Takes in a key that was written at {@link #end} in the form in which it was sent. That has from
+   * one to {@link Rows#MAX_KEY_BYTES} bytes.
    *
    * @param known what a {@link NumberCache} has of it
    */
-  public void addSentKey(int offsetInBody, int length, KeyDigest known) {
-    textOffset = offsetInBody;
+  public void addSentKey(int length, KeyDigest known) {
+    textOffset = bodies.size();
     sentLength = length;
-    sentBytes += length;
     rowsOfKey = 0;
+    bodies.setSize(textOffset + length);
     key.low = known.low;
     key.high = known.high;
     key.partition = known.partition;
     key.entry = known.entry;
+    anyEntry = true;
   }
 
   /** The digest of the key that was added last. */
@@ -208,10 +209,9 @@ public final class RowsBuilder {
 
   /** The {@link RoutedRows#heapBytes} of the rows so far. */
   public long heapBytes() {
-    return (long) bodies.size()
-        + sentBytes
+    return bodies.size()
         + keyHeapBytes()
-        + (long) (RoutedRows.HEAP_PER_ROW + (sentBytes > 0 ? Long.BYTES : 0)) * count
+        + (long) (RoutedRows.HEAP_PER_ROW + (anyEntry ? Long.BYTES : 0)) * count
         + schemaHeapBytes;
   }
 
@@ -221,58 +221,27 @@ public final class RowsBuilder {
 
   /** For rows that had no {@link #addSentKey}. */
   public RoutedRows build() {
-    return take(
-        Arrays.copyOf(bodies.array(), bodies.size() + RoutedRows.SLACK_BYTES),
-        abridged == null ? UnaryOperator.identity() : abridged.expander());
+    return take(abridged == null ? UnaryOperator.identity() : abridged.expander());
   }
 
   /**
    * Must be followed by {@link #reset} before the next use.
    *
-   * @param body in which the keys were sent
    * @param parse makes a key, in a new array, of its text as it was sent. Any thread may call it
    */
-  public RoutedRows build(byte[] body, UnaryOperator<Slice> parse) {
+  public RoutedRows build(UnaryOperator<Slice> parse) {
     byte[] label = replicaLabel;
     return take(
-        withSentKeys(body),
         label.length == 0 ? parse : sent -> ReplicaMarks.replaceLabel(label, parse.apply(sent)));
   }
 
-  /**
-   * Puts the keys that are as they were sent after all else. So each is copied once, and the values
-   * lie close together.
-   */
-  private byte[] withSentKeys(byte[] body) {
-    int end = bodies.size();
-    byte[] all = new byte[end + sentBytes + RoutedRows.SLACK_BYTES];
-    System.arraycopy(bodies.array(), 0, all, 0, end);
-    for (int at = 0, lastFrom = -1, lastTo = 0;
-        at < RoutedRows.WORDS * count;
-        at += RoutedRows.WORDS) {
-      int length = (int) words[at + RoutedRows.VALUES] & Rows.MAX_KEY_BYTES;
-      if (length > 0) {
-        long text = words[at + RoutedRows.TEXT];
-        int from = (int) (text >>> Integer.SIZE);
-        if (from != lastFrom) {
-          System.arraycopy(body, from, all, end, length);
-          lastFrom = from;
-          lastTo = end;
-          end += length;
-        }
-        words[at + RoutedRows.TEXT] = word(lastTo, (int) text);
-      }
-    }
-    return all;
-  }
-
-  private RoutedRows take(byte[] all, UnaryOperator<Slice> keyOfText) {
+  private RoutedRows take(UnaryOperator<Slice> keyOfText) {
     RoutedRows rows =
         new RoutedRows(
-            all,
+            Arrays.copyOf(bodies.array(), bodies.size() + RoutedRows.SLACK_BYTES),
             Arrays.copyOf(words, RoutedRows.WORDS * count),
             Arrays.copyOf(schemaIndexes, count),
-            sentBytes > 0 ? Arrays.copyOf(entries, count) : RoutedRows.NO_ENTRIES,
+            anyEntry ? Arrays.copyOf(entries, count) : RoutedRows.NO_ENTRIES,
             Arrays.copyOf(schemas, schemaCount),
             points,
             bytes,
@@ -294,7 +263,7 @@ public final class RowsBuilder {
     bodies.reset();
     abridged = null;
     Arrays.fill(schemas, 0, schemaCount, null);
-    sentBytes = 0;
+    anyEntry = false;
     count = 0;
     schemaCount = 0;
     points = 0;

@@ -131,8 +131,8 @@ public final class Output {
   }
 
   /** See {@link RowsBuilder#addSentKey}. */
-  public void addSentKey(int offsetInBody, int length, KeyDigest known) {
-    rows.addSentKey(offsetInBody, length, known);
+  public void addSentKey(int length, KeyDigest known) {
+    rows.addSentKey(length, known);
   }
 
   public KeyDigest lastKey() {
@@ -243,9 +243,9 @@ public final class Output {
     return checked(rows.build());
   }
 
-  /** See {@link RowsBuilder#build(byte[], UnaryOperator)}. */
-  public Parsed build(byte[] body, UnaryOperator<Slice> parseKey) {
-    return checked(rows.build(body, parseKey));
+  /** See {@link RowsBuilder#build(UnaryOperator)}. */
+  public Parsed build(UnaryOperator<Slice> parseKey) {
+    return checked(rows.build(parseKey));
   }
 
   private Parsed checked(RoutedRows built) {

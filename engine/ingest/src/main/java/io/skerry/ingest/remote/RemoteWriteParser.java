@@ -100,7 +100,7 @@ public final class RemoteWriteParser {
     }
     series.closeRow();
     RequestLabels added = input.requestLabels();
-    return output.build(input.array(), sent -> LabelReader.keyOf(sent, added));
+    return output.build(sent -> LabelReader.keyOf(sent, added));
   }
 
   private void readSymbols(int end) {

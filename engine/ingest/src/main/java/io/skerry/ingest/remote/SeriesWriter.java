@@ -73,7 +73,10 @@ final class SeriesWriter {
     }
     output.effort().spell(known.length());
     if (!hasLastKey) {
-      output.addSentKey(sent, run.sample(series) - sent, known);
+      int length = run.sample(series) - sent;
+      System.arraycopy(text, sent, out, output.end(), length);
+      output.addSentKey(length, known);
+      openEnd += length;
       key.forgetCopied();
     }
     addValue(name, run.valueBits(series));
