@@ -1,0 +1,74 @@
+# What a sample of remote write costs a gateway
+
+## The problem
+
+On the day's 150 nodes, gateways took 2.0 cores to parse and pack remote write, and their loops 0.6 more to sort, frame and acknowledge rows. A sample was looked up twice: in a table of known labels, and in its region's table of numbers.
+The first held 2M of the day's 5M label sets, so about half of the samples were parsed in full. The aim was 280 ns a sample, a third of what it was. **It is missed.** The changes here take off about a quarter.
+
+## The roofline
+
+A sample of [the true day](a-true-day.md) has nine labels: 204 bytes, sent as 57. The earlier floor of 150 ns was for 135 bytes on a quieter machine.
+
+| On one thread of a busy machine | ns |
+| --- | --: |
+| Snappy | 130 to 190 |
+| XXH3-128 of the labels | 30 to 40 |
+| A read of a table of 200 MB, overlapped with 31 others | 22 to 25 |
+| One of 10 MB, for the schema | 10 |
+| **Before any row is written** | **190 to 265** |
+
+## The design
+
+- **One table.** `NumberCache` takes the hash of the labels as sent to the key's partition, length and [number](one-numbering.md), in 24 bytes. Lines use it with the hash of the key. Only the loop writes to it.
+  It grows in 64 segments, each with sizes of its own, so they do not all move at once. It holds 5M keys and their schemas in 206 MiB, where the two tables had 233.
+- **Rows stay in their order,** unless grouping them leaves a quarter of the runs. A sample is then three words, with its value in them. The loop copies those to their parts' places request by request, and writes all nodes' frames side by side. So it reads what other cores wrote from front to back.
+- **The loop looks nothing up.** A row that lacks one number carries the other.
+
+## Each change
+
+The gateway's own classes took 5M series to 12,000 regions on 150 nodes, from bodies to frames and receipts, in ticks of 26,000 samples. There were no sockets and no moves.
+All versions ran in one JVM, and took turns every eight ticks, on a machine that other work kept full. Snappy alone took 177 to 189 ns. Each row adds to the one above, and this is one run.
+
+| ns a sample | Parser | Packer | Loop | In all |
+| --- | --: | --: | --: | --: |
+| 0.8.0's design | 509 | 189 | 226 | 924 |
+| The table's numbers, and staged rows (ac0917cf) | 513 | 228 | 189 | 930 |
+| Labels are looked up in that table (963dcf06) | 477 | 130 | 194 | 801 |
+| A segment's size is kept beside its array, and more of a search is fetched ahead | 443 | 119 | 190 | 752 |
+| Frames side by side, and varints with no branch (366d2aec) | 446 | 125 | 181 | 751 |
+| Receipts' cache misses overlap (df97cf4a) | 429 | 120 | 162 | 711 |
+| Labels are copied once (0bf02211, taken out again) | 449 | 127 | 164 | 740 |
+
+In a run of separate processes, with Snappy at 130 ns, the first and the sixth row took 716 and 497.
+
+| Other shapes, measured in the same way, ns a point | Before | After |
+| --- | --: | --: |
+FINALROWS
+
+**A cold start got worse before it got better.** With every key new, the loop took 665 ns a row before, and 942 with the first form, which looked each loose row up again and then had answers to learn.
+It takes 540 since it looks nothing up and fetches the keys' texts ahead. Those are separate processes, side by side.
+
+For lines, a float of 17 digits is now read once and not twice, and a request's labels are encoded only when they change. Together they took parsing from 86 to 74 ns a point.
+
+## What failed
+
+| Idea | Result |
+| --- | --- |
+| Leave the labels in the body, and copy them once at the end | Whole scrapes gained up to 40 ns, with another change. Shuffled samples lost 6 to 29 in four runs, and are three quarters of the day's |
+| Another Snappy | The shipped library calls two functions for each element. It took 179 ns, against 217 for snappy-java, 221 for aircompressor's Java, and 154 for a trial without branches. On whole scrapes that trial gained nothing |
+| Fetch one, two or three cache lines of a search | No difference. The page's translation seems to be the cost |
+| Copy a line's values at a fixed size of 64 bytes | Within the noise |
+
+## Not built
+
+| Idea | Worth, by estimate | Why not |
+| --- | --- | --- |
+| An entry for each series, with its schema's number | 70 ns, and a row could be staged as it is parsed | Neighbouring samples of one key would no longer share a row, and such fleets would need ten times the entries. It is the next thing to try |
+| Keep the compressed body in place of the labels | A third of the 300 bytes that a sample allocates | Every request that touches a moving region would be decompressed again on the loop. With 960 regions that is most of them |
+
+So a gateway allocates as much for a sample as it did, and under a backlog as much of it survives.
+
+## Wrong guesses
+
+- **That a large array's length is free to read.** All 64 start at like addresses. Moving it out came with 34 ns in the parser, though the two changes of that row were not measured apart.
+- **That the look-ups were most of the cost.** They were a third. The rest is Snappy and a dozen steps of 10 to 30 ns.
