@@ -36,7 +36,9 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [The write path at 12,000 regions](write-path.md)
 - [A tick's cost: flat parts against bundles](flat-ticks.md) (superseded in part)
 - [Gateways number keys too](gateway-numbers.md) (superseded in part)
-- [Packing rows on the parsing threads](packing-on-parsers.md)
+- [Packing rows on the parsing threads](packing-on-parsers.md) (superseded in part)
+- [One numbering, from the gateway to the log](one-numbering.md)
+- [What a sample of remote write costs a gateway](cost-of-a-sample.md)
 - [Where a write waits](where-a-write-waits.md)
 - [What a request costs a gateway](cost-of-a-request.md)
 - [What three guards make a client wait](guards-off-the-path.md)
@@ -72,7 +74,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Two spellings of one name](names-that-clash.md)
 - [The shapes that were slowest](ingest-shapes.md)
 - [Remote write with 15 labels a series](remote-write-labels.md) (superseded in part)
-- [Not parsing the labels of a known series](known-labels.md)
+- [Not parsing the labels of a known series](known-labels.md) (superseded in part)
 - [Import, OTLP, CSV and Parquet](import-and-export.md)
 - [Which series an OTLP point is in, and an export that copies exactly](otlp-identity-and-exact-copies.md)
 - [OTLP's names as they are sent](otlp-names-as-sent.md)

@@ -3,7 +3,7 @@
 ## The problem
 
 On the day's 150 nodes, gateways took 2.0 cores to parse and pack remote write, and their loops 0.6 more to sort, frame and acknowledge rows. A sample was looked up twice: in a table of known labels, and in its region's table of numbers.
-The first held 2M of the day's 5M label sets, so about half of the samples were parsed in full. The aim was 280 ns a sample, a third of what it was. **It is missed.** The changes here take off about a quarter.
+The first held 2M of the day's 5M label sets, so about half of the samples were parsed in full. The aim was 280 ns a sample, a third of what it was. **It is missed.** The changes here take off 16 to 25%, and 25 to 30% of the loop's part.
 
 ## The roofline
 
@@ -43,7 +43,14 @@ In a run of separate processes, with Snappy at 130 ns, the first and the sixth r
 
 | Other shapes, measured in the same way, ns a point | Before | After |
 | --- | --: | --: |
-FINALROWS
+| The same, with three other seeds | 775, 954, 887 | 650, 777, 681 |
+| 960 regions | 651 | 489 |
+| 24 regions and 1M series | 596 | 509 |
+| Whole scrapes, 10,000 samples a request | 510 | 469 |
+| A site's lines | 113 | 103 |
+| Shuffled gzip lines | 121 | 131 |
+
+**Shuffled gzip lines are 2 to 9% dearer in the gateway,** in every run. With 17 rows in a frame, much of it is probably the cache misses of each node's own writer. Storage nodes no longer translate those rows, which is not counted here.
 
 **A cold start got worse before it got better.** With every key new, the loop took 665 ns a row before, and 942 with the first form, which looked each loose row up again and then had answers to learn.
 It takes 540 since it looks nothing up and fetches the keys' texts ahead. Those are separate processes, side by side.

@@ -1,5 +1,7 @@
 # Gateways number keys too
 
+Since 0.9.0 gateways use [the table's numbers](one-numbering.md).
+
 From format level 4 only a new table ends the numbers, and a flush does not: see [the table of series](table-of-series.md). Every part is now numbered, [by the parsing threads](packing-on-parsers.md).
 
 ## Problem

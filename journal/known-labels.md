@@ -1,5 +1,7 @@
 # Not parsing the labels of a known series
 
+Since 0.9.0 this table is [the one that holds keys' numbers](cost-of-a-sample.md), and it no longer rests.
+
 ## The problem
 
 Remote write repeats every label with every sample. A gateway checked the labels, built the key, found the partition label and hashed

@@ -1,5 +1,7 @@
 # Packing rows on the parsing threads
 
+Since 0.9.0 [leaders give the numbers](one-numbering.md), and shuffled rows [stay in their order](cost-of-a-sample.md).
+
 ## The problem
 
 A gateway's one loop sorted, numbered and packed every row, at the tick. That took 0.21 µs a row, so a gateway could not pass 4.8M rows a second, however many cores it had.

@@ -6,7 +6,7 @@ Found by arithmetic, after [a gateway died of a burst](full_caches_end_gateway.m
 | --- | --- | --: |
 | Unanswered writes | `--gateway-buffer` | 512 |
 | Two queues for parsers, the pool's parsers, the handover, and writes that wait for a count of series | A quarter of it each | 640 |
-| Known labels, and the least that keys' numbers keep | An eighth of it each | 128 |
+| The least that keys' numbers keep | A quarter of it | 128 |
 | Queries, and copies of regions' summaries | 1.25 times `--query-memory` | 640 |
 | Arriving bodies and long heads | 3/16 of 2 GiB | 384 |
 | One large request, the HTTP threads' parsers, the young generation, and an allowance for connections | 256, 128, 256 and 128 MiB | 768 |

@@ -128,7 +128,7 @@ public final class GatewayNode implements Node {
 
   private long numberBytesMax() {
     long left = roomBytes.getAsLong() - admission.admittedBytes() - admission.waitingBytes();
-    return Math.clamp(left, settings.memoryBytes() / 8, settings.memoryBytes());
+    return Math.clamp(left, settings.memoryBytes() / 4, settings.memoryBytes());
   }
 
   /** The log, as this gateway's reads may ask it. */
