@@ -12,6 +12,7 @@ import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
 import io.skerry.runtime.security.Credentials;
 import io.skerry.runtime.security.Tokens;
+import io.skerry.systemtests.faults.Reboots;
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Programs;
@@ -198,7 +199,6 @@ class ConsoleTest {
     Path away = Files.move(store, store.resolveSibling("away"));
     Files.createFile(store);
     // One region takes every write, and can flush none of them.
-    // A region is slowed before it is hot, so one request must take it past half of the buffer.
     // Text that packs well would shrink to nothing in its local files.
     Random random = new Random(1);
     byte[] padding = new byte[750];
@@ -250,6 +250,8 @@ class ConsoleTest {
   }
 
   private static void keepsTheOutageWhileALogNodeStarts(LocalCluster cluster) throws Exception {
+    // With its marker it would rejoin at once, and the outage would be over.
+    Reboots.loseMarker(cluster.node("l1"));
     cluster.node("l1").start();
     Await.until(
         "the controller has heard l1's replicas",

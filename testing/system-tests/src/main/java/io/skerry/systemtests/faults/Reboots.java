@@ -8,11 +8,11 @@ import java.nio.file.Path;
 import java.util.UUID;
 
 /** What a restart of its machine takes from a node that has ended. */
-final class Reboots {
+public final class Reboots {
   private Reboots() {}
 
   /** Without its marker, a log node cannot prove that its disk is not old. */
-  static void loseMarker(NodeProcess node) throws IOException {
+  public static void loseMarker(NodeProcess node) throws IOException {
     if (node.role().equals("log")) {
       String data = node.dir().resolve("data").toAbsolutePath().toString();
       UUID name = UUID.nameUUIDFromBytes(data.getBytes(StandardCharsets.UTF_8));
