@@ -27,6 +27,7 @@ import io.skerry.storage.region.CacheWarmer;
 import io.skerry.storage.region.Failovers;
 import io.skerry.storage.region.Leader;
 import io.skerry.storage.region.PageLoads;
+import io.skerry.storage.region.PeerCopies;
 import io.skerry.storage.region.Peers;
 import io.skerry.storage.region.Region;
 import io.skerry.storage.region.Regions;
@@ -71,6 +72,7 @@ public final class StorageNode implements Node {
   private final ReadService scans;
   private final Deleter deleter;
   private final DoubtfulUploads doubts;
+  private final PeerCopies peerCopies;
   private final StorageLink link;
 
   /** The regions that may still be waiting for a manifest. */
@@ -146,6 +148,7 @@ public final class StorageNode implements Node {
             new CacheWarmer(services, keeper, store::troubled),
             new PageLoads(services));
     doubts = new DoubtfulUploads(context);
+    peerCopies = new PeerCopies(services, regions);
     deleter = new Deleter(services, workers, regions, doubts);
     link.onDeleteSurvey(deleter::survey);
     link.onSweepLate(deleter::sweepLate);
@@ -231,6 +234,7 @@ public final class StorageNode implements Node {
     workers.files().compactor().fillSlots();
     workers.files().janitor().tick();
     doubts.tick();
+    peerCopies.tick();
     long roundPeriod = services.settings().deletionDelay().toNanos() * DELAYS_PER_ROUND;
     int level = services.context().formats().level();
     if (loop.nowNanos() - roundNanos > roundPeriod || level > roundLevel) {

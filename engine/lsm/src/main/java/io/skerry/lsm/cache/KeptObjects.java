@@ -18,6 +18,13 @@ import java.util.Optional;
  * <p>A copy begins with its length and checksum, since nothing else knows those.
  */
 public final class KeptObjects {
+  /** A copy or a file that a cache has whole. */
+  public record Cached(String key, int bytes) {
+    public int pieceEnd(int offset) {
+      return (int) Math.min(bytes, (long) offset + CachedObjects.SEGMENT_BYTES);
+    }
+  }
+
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private final ObjectStore store;
@@ -80,6 +87,35 @@ public final class KeptObjects {
         var _ = keeping().get(key);
       }
     }
+  }
+
+  /** Those of some copies that are whole, as another node's cache would hold them. */
+  public List<Cached> describe(List<String> keys) {
+    return keys.stream()
+        .flatMap(
+            key ->
+                header(key).stream()
+                    .map(header -> new Cached(key, HEADER_BYTES + Bytes.getInt(header, 0))))
+        .toList();
+  }
+
+  public boolean has(Cached object, int offset) {
+    return disk.has(object.key, offset, object.pieceEnd(offset));
+  }
+
+  /** The bytes from an offset on, unchecked, as many as go in one message. */
+  public Optional<byte[]> readPiece(Cached object, int offset) {
+    return disk.read(object.key, offset, object.pieceEnd(offset) - offset);
+  }
+
+  /** For {@link #keepPiece}, from before the piece is asked for. This does not block. */
+  public long sweeps() {
+    return cache.sweeps();
+  }
+
+  /** Keeps what another node has read. Readers check it, as they do all that the cache has. */
+  public void keepPiece(Cached object, int offset, Slice piece, long sweepsBefore) {
+    cache.keepUnlessSwept(object.key, offset, piece, sweepsBefore);
   }
 
   /** Whether an object of this size would be kept. */

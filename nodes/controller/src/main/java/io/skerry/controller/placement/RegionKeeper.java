@@ -265,7 +265,7 @@ public final class RegionKeeper {
     int wanted = region.held ? 0 : followersKept;
     Placement placement = region.placement;
     List<String> followers = new ArrayList<>();
-    // A new follower needs the store to open, and one that has gone may be back with its copies.
+    // Without the store, a follower that has gone may come back as the only one with copies.
     boolean keepsAll = !region.held && (storeAway || !region.atRest());
     int working = 0;
     for (String id : placement.followers()) {
@@ -284,6 +284,10 @@ public final class RegionKeeper {
     boolean safe = Quarantine.safeToFollow(region);
     for (; safe && working < wanted; working++) {
       Member next = placer.followerFor(placement, followers, leader.zone());
+      next =
+          next == null && storeAway && region.atRest()
+              ? followerWithoutStore(followers, leader)
+              : next;
       if (next == null) {
         wanting.add(region.id);
         break;
@@ -296,6 +300,18 @@ public final class RegionKeeper {
     if (followerBesideLeader(region).isPresent()) {
       huddled.add(region.id);
     }
+  }
+
+  /** In an outage every node is sick. One of them gets what it needs from the leader's cache. */
+  private @Nullable Member followerWithoutStore(List<String> taken, Member leader) {
+    return roster.withRole(Role.STORAGE).stream()
+        .filter(node -> node.up() && !node.evacuating() && !node.relieved())
+        .filter(node -> node.process != null && node.process.reported())
+        .filter(node -> !node.equals(leader) && !taken.contains(node.id()))
+        .min(
+            Comparator.comparing((Member node) -> node.zone().equals(leader.zone()))
+                .thenComparingInt(node -> node.follows.size()))
+        .orElse(null);
   }
 
   /** Call once a second. Replaces some followers that are in their leader's zone. */

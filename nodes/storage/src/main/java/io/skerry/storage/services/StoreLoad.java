@@ -20,6 +20,8 @@ public final class StoreLoad<T> {
     T run(ObjectStore source) throws IOException;
   }
 
+  private static final Duration COPIES_AGAIN = Duration.ofSeconds(1);
+
   private final Services services;
   private final Job<T> job;
   private final Consumer<T> onDone;
@@ -27,8 +29,8 @@ public final class StoreLoad<T> {
   private final Consumer<Exception> onFailure;
   private Loop.Timer patience = () -> {};
   private @Nullable Exception failure;
-  private boolean triedCopies;
-  private boolean lacksCopies;
+  private boolean readsCopies;
+
   private boolean ended;
 
   /**
@@ -63,7 +65,7 @@ public final class StoreLoad<T> {
 
   private void onStoreFailed(Exception cause) {
     failure = cause;
-    if (lacksCopies || isLoss(cause)) {
+    if (isLoss(cause)) {
       fail(cause);
     } else {
       tryCopies();
@@ -71,8 +73,8 @@ public final class StoreLoad<T> {
   }
 
   private void tryCopies() {
-    if (!triedCopies) {
-      triedCopies = true;
+    if (!readsCopies && !ended) {
+      readsCopies = true;
       ObjectStore copies = services.files().kept().copies();
       // Calls to a store that hangs may have every thread for short calls.
       services
@@ -82,12 +84,17 @@ public final class StoreLoad<T> {
   }
 
   private void onNoCopy() {
-    lacksCopies = true;
+
     if (!ended) {
       onStalled.accept(failure == null ? "the object store does not answer" : failure.toString());
     }
     if (failure != null) {
       fail(failure);
+    } else if (!ended) {
+      // The store may hang for minutes, and another node may have sent the copies by then.
+      readsCopies = false;
+
+      patience = services.loop().after(COPIES_AGAIN, this::tryCopies);
     }
   }
 

@@ -137,6 +137,20 @@ final class StoreOutageTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newFollowersGetTheirCopiesFromTheLeadersAndOutlastASecondDeath(boolean storeHangs) {
+    start(1, 0, 1 << 20);
+    world.store().setErrorChance(1);
+    world.hosts().forEach(host -> world.store().silence(host.id(), storeHangs));
+    clients.keepWritingEveryRegion(ofMillis(100));
+    for (String id : List.of("s1", "s2")) {
+      world.runFor(ofSeconds(25));
+      world.host(id).losePower();
+      clients.readEveryRegion(ofSeconds(3));
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aStoppingNodeStaysUnlessFollowersCanTakeItsRegions(int followers) {
     startOutage(followers);
