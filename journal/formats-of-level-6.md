@@ -135,3 +135,5 @@ If it is absent, every file reads as in 0.8.0. A gateway's frame says that its p
 
 **Results.** [As built](results-that-outlive-a-move.md), the object is named after its checkpoint's manifest, which has no new field. It describes that checkpoint's files alone, and names retention's policies in place of the settings' version.
 A read's last page has its cost, and `Working` says whether a scan only waits for the store. 0.8.0 skips both.
+
+**Without the store.** No new record was needed. A leader [asks the controller](leading-without-the-store.md) for the newest gateways, at any level. A [start without the store](starting-without-the-store.md) commits no incarnation, and `skerry-last-start` 1 has no settings. From level 6 a reserved generation covers a block of 16, and storage nodes send each other cached objects.

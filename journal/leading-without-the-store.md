@@ -36,7 +36,24 @@ That one rule covers a leader that wakes, a node that restarts, and a [tied regi
 Followers fetch the last five minutes' files at each checkpoint, which is one GET for each flush and follower. Every node also keeps manifests, lists and tables in its cache as it stores or loads them.
 Those copies are read only after the store has failed, or has been silent for half a second. Reading them first would save requests, but would hide that the store has lost an object.
 
+That was not enough for a second fault. A new follower could not open, so after one death some regions had a single readable copy, and its restart kept rules waiting for the whole replay.
+Now such a follower fills its cache from the leader's (`PeerCopies`). Nothing else knows of that: the next attempt to load finds the copies there.
+
 A leader that has no follower and dies leaves regions that cannot be read. The log would have to keep the manifest, the table and five minutes of flushed entries for that.
+
+## Results
+
+`tools/bench/store-outage` ran on three storage nodes with one follower a region, MinIO, and 100,000 points/s of the day. One node was killed, and then another got SIGTERM and started again. The probes never retry.
+These are single runs, on a machine with two to three times as much load as cores.
+
+| | Outage | Failed probes | The stopping node stayed | Longest site's rule; fleet's rule | All stored after |
+| --- | --: | --- | --: | --- | --: |
+| Without `PeerCopies` | 4 min | 0 | 31 s | 12.5 s; 20 s | 14 s |
+| With it | 2.5 min | 0 | 2 s | 1.2 s; 27 s | 12 s |
+
+No write of the day was refused in either, and no answer was wrong. In the second run two of the day's fleet rules were refused as overload, and in both hundreds of panels were. The long fleet rules came while the restarted node replayed and the backlog was uploaded. How much of that is the busy machine is not known.
+
+The simulator catches `heir-waits-for-store` and `read-without-manifest`. It seldom has a superseded gateway write to such a leader, so `MassFailoverTest` builds that case.
 
 ## Not done
 
