@@ -5,15 +5,11 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Has a thread give way to those that take writes, in this process and in others on the machine.
@@ -40,16 +36,6 @@ public final class LowPriority {
    */
   private static final long SLICE_NANOS = 3_100_000;
 
-  /** Numbers of system calls. Most C libraries have no function for {@code sched_setattr}. */
-  private record Calls(long setAttributes, long setPolicy, long setAffinity, long getAffinity) {}
-
-  private static final @Nullable Calls CALLS =
-      switch (System.getProperty("os.name") + " " + System.getProperty("os.arch")) {
-        case "Linux amd64" -> new Calls(314, 144, 203, 204);
-        case "Linux aarch64", "Linux riscv64" -> new Calls(274, 119, 122, 123);
-        default -> null;
-      };
-
   /** A bit for each core that Linux can have. */
   private static final long MASK_BYTES = 1024;
 
@@ -61,17 +47,6 @@ public final class LowPriority {
   private static final int SCHED_BATCH = 3;
   private static final int CALLER = 0;
   private static final Path THREADS = Path.of("/proc/self/task");
-
-  /** Linked by the first such thread, and so not by the loop. */
-  private static final class Native {
-    @SuppressWarnings("restricted")
-    static final MethodHandle SYSCALL =
-        Linker.nativeLinker()
-            .downcallHandle(
-                Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
-                FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-                Linker.Option.firstVariadicArg(1));
-  }
 
   private LowPriority() {}
 
@@ -105,11 +80,11 @@ public final class LowPriority {
    * from a thread that wakes them. A gateway then finishes sending a tick's frames.
    */
   public static void deferToWakers() {
-    if (CALLS == null || !Boolean.getBoolean(FEW_CORES_PROPERTY)) {
+    if (!Syscall.AVAILABLE || !Boolean.getBoolean(FEW_CORES_PROPERTY)) {
       return;
     }
     try (Arena arena = Arena.ofConfined()) {
-      call(CALLS.setPolicy, CALLER, SCHED_BATCH, arena.allocate(JAVA_INT).address());
+      Syscall.SCHED_SETSCHEDULER.attempt(CALLER, SCHED_BATCH, arena.allocate(JAVA_INT).address());
     }
   }
 
@@ -122,7 +97,7 @@ public final class LowPriority {
   }
 
   private static void lower(int thread) {
-    if (CALLS == null) {
+    if (!Syscall.AVAILABLE) {
       return;
     }
     try (Arena arena = Arena.ofConfined()) {
@@ -130,28 +105,25 @@ public final class LowPriority {
       attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
       attributes.set(JAVA_INT, NICE_AT, NICE);
       attributes.set(JAVA_LONG, SLICE_AT, SLICE_NANOS);
-      call(CALLS.setAttributes, thread, attributes.address(), 0L);
+      Syscall.SCHED_SETATTR.attempt(thread, attributes.address(), 0L);
       if (Boolean.getBoolean(FEW_CORES_PROPERTY)) {
         MemorySegment mask = arena.allocate(MASK_BYTES, Long.BYTES);
         long process = ProcessHandle.current().pid();
-        call(CALLS.getAffinity, process, MASK_BYTES, mask.address());
+        Syscall.SCHED_GETAFFINITY.attempt(process, MASK_BYTES, mask.address());
         keepFirstThird(mask);
-        call(CALLS.setAffinity, thread, MASK_BYTES, mask.address());
+        Syscall.SCHED_SETAFFINITY.attempt(thread, MASK_BYTES, mask.address());
       }
     }
   }
 
-  private static void call(long number, long first, long second, long third) {
-    try {
-      Native.SYSCALL.invokeExact(number, first, second, third);
-    } catch (Throwable impossible) {
-      throw new AssertionError(impossible);
-    }
+  /** How many of the process's cores such threads keep to. */
+  static int fewOf(int cores) {
+    return Math.ceilDiv(cores, 3);
   }
 
   private static void keepFirstThird(MemorySegment mask) {
     BitSet cores = BitSet.valueOf(mask.toArray(JAVA_LONG));
-    for (int dropped = cores.cardinality() * 2 / 3; dropped > 0; dropped--) {
+    for (int kept = fewOf(cores.cardinality()); cores.cardinality() > kept; ) {
       cores.clear(cores.length() - 1);
     }
     mask.fill((byte) 0).copyFrom(MemorySegment.ofArray(cores.toLongArray()));

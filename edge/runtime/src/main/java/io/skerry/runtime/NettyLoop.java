@@ -22,6 +22,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's deciding thread. It is a Netty event loop that also carries the node's sockets, so a
@@ -36,6 +37,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final RandomGenerator random;
   private final Consumer<Throwable> onCrash;
   private final List<ThreadPoolExecutor> pools;
+  private final @Nullable SharedCores shortScans = SharedCores.ofLane(0);
+  private final @Nullable SharedCores longScans = SharedCores.ofLane(1);
   private final ArrayDeque<Runnable> turnEndTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> flushes = new ArrayDeque<>();
   private final Chores chores = new Chores(this);
@@ -153,13 +156,25 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public <T> void offload(
       Pool pool, Callable<T> job, Consumer<T> onDone, Consumer<Exception> onFailure) {
-    pools.get(pool.ordinal()).execute(() -> work(job, onDone, onFailure));
+    Runnable work = () -> work(job, onDone, onFailure);
+    SharedCores shared =
+        switch (pool) {
+          case QUERY -> shortScans;
+          case LONG_QUERY -> longScans;
+          default -> null;
+        };
+    pools.get(pool.ordinal()).execute(shared == null ? work : () -> shared.run(work));
   }
 
   @Override
   @SuppressWarnings("ThreadPriorityCheck")
   public void yieldCore() {
     Thread.yield();
+  }
+
+  @Override
+  public void leaveCore() {
+    SharedCores.leave();
   }
 
   /** Runs a callback now. Netty would log what it throws and carry on with broken state. */

@@ -73,6 +73,9 @@ public interface Loop {
    */
   default void yieldCore() {}
 
+  /** Says that a job is about to wait, so that no core is kept for it. For the job's own thread. */
+  default void leaveCore() {}
+
   /** Runs a task again and again, once in each {@code period}, as a chore. */
   default Timer every(Duration period, Runnable task) {
     return new RepeatingTimer(this, period, task);

@@ -7,11 +7,13 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.cli.admin.ClusterClient;
 import io.skerry.cli.admin.StoppedUpgrade;
 import io.skerry.cli.node.AotCache;
+import io.skerry.cli.node.JvmOptions.Machine;
 import io.skerry.cli.node.NodeFolder;
 import io.skerry.cli.node.RoleOptions;
 import io.skerry.cli.node.WarmUp;
 import io.skerry.log.ForcedRecovery;
 import io.skerry.log.rollback.RollbackGuard;
+import io.skerry.runtime.SharedCores;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.net.Ports;
 import io.skerry.series.retention.Deletes;
@@ -47,6 +49,7 @@ final class LocalCluster implements Closeable {
   private final UpOptions options;
   private final NodeFolder folder;
   private final AotCache cache = new AotCache(AotCache.ownJar());
+  private final List<String> sharing;
   private final Ports ports;
   private final ClusterClient client;
   private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
@@ -59,6 +62,7 @@ final class LocalCluster implements Closeable {
     this.options = options;
     Layout.recall(options.directory, options);
     options.settle();
+    sharing = options.machine() == Machine.CROWDED ? SharedCores.newOptions() : List.of();
     if (options.common.security.tokens().required() && options.token == null) {
       throw new StartupException("with --tokens-file, give an admin token as --token too");
     }
@@ -164,7 +168,7 @@ final class LocalCluster implements Closeable {
 
   private synchronized void launch(RoleOptions role, String id, int port) throws IOException {
     checkOpen();
-    nodes.add(LocalNode.start(options, cache, role, id, port, ports.take()));
+    nodes.add(LocalNode.start(options, cache, sharing, role, id, port, ports.take()));
   }
 
   List<LocalNode> nodes() {

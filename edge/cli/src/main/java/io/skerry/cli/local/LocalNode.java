@@ -34,7 +34,13 @@ record LocalNode(
   }
 
   static LocalNode start(
-      UpOptions up, AotCache cache, RoleOptions options, String id, int port, int peerPort)
+      UpOptions up,
+      AotCache cache,
+      List<String> sharing,
+      RoleOptions options,
+      String id,
+      int port,
+      int peerPort)
       throws IOException {
     Path directory = up.directory.resolve(id);
     HostPort listen = new HostPort(HostPort.LOOPBACK, port);
@@ -54,8 +60,10 @@ record LocalNode(
 
     Path log = Files.createDirectories(up.directory.resolve("logs")).resolve(id + ".log");
     long logStart = log.toFile().length();
-    // The command that is kept names no cache, since it may be run after the jars have changed.
+    // The command that is kept names no cache, since it may be run after the jars have changed,
+    // and shares nothing with this process, which may have ended by then.
     List<String> launch = new ArrayList<>(command);
+    launch.addAll(command.indexOf("-jar"), options.role() == Role.STORAGE ? sharing : List.of());
     launch.addAll(
         command.indexOf("-jar"),
         up.training && id.equals(id(options.role(), 1))

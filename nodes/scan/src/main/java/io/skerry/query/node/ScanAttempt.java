@@ -1,8 +1,5 @@
 package io.skerry.query.node;
 
-import java.util.concurrent.Callable;
-import io.skerry.series.SeriesSnapshot.Prefetch;
-import java.util.function.Supplier;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
 import io.skerry.query.cache.CachedTask;
@@ -12,6 +9,7 @@ import io.skerry.query.protocol.ReadCost;
 import io.skerry.query.protocol.ReadMessage;
 import io.skerry.query.protocol.Turns;
 import io.skerry.series.SeriesSnapshot;
+import io.skerry.series.SeriesSnapshot.Prefetch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,7 +17,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The work on one set of snapshots for a {@link ScanRun}. Used on the loop. */
@@ -202,7 +202,9 @@ final class ScanAttempt {
   }
 
   private void schedule(ScanWorker worker) {
-    var slice = new WorkerSlice(worker, job.heavy ? SliceScheduler.LONG_SLICE_NANOS : SliceScheduler.SHORT_SLICE_NANOS);
+    var slice =
+        new WorkerSlice(
+            worker, job.heavy ? SliceScheduler.LONG_SLICE_NANOS : SliceScheduler.SHORT_SLICE_NANOS);
     if (listener.isFull()) {
       awaitIfIdle(Phase.GATEWAY);
       paused.add(worker);
@@ -280,6 +282,7 @@ final class ScanAttempt {
     @Override
     public void beforeWaitForStore() {
       place().beginFetching(!job.sent);
+      loop.leaveCore();
       loop.post(() -> onWaitForStore(place()));
     }
 
