@@ -159,6 +159,8 @@ class BalanceTest {
     cluster.run(10_000);
     long epochs = cluster.epochs();
     backFill(cluster, List.of());
+    IntStream.range(0, 2_400).forEach(region -> cluster.setRate(region, 0));
+    cluster.run(60_000);
     assertThat(cluster.epochs() - epochs).isLessThan(30);
 
     List<Integer> busy = List.copyOf(cluster.ledBy("s1"));

@@ -45,27 +45,33 @@ final class Imbalance {
       double share, double change, double jitter, int secondsUneven, int secondsFar) {
     static final Streak NONE = new Streak(1, 0, 0, 0, 0);
 
-    Streak next(double nextShare, double chance) {
+    Streak next(double nextShare, double chance, double renewed) {
       double nextChange = nextShare - share;
       double square = (nextChange - change) * (nextChange - change);
       boolean real = Math.abs(nextShare - 1) > chance || nextShare < NEARLY_EMPTY;
       return new Streak(
           nextShare,
           nextChange,
-          jitter + (square - jitter) / MEMORY_SECONDS,
+          jitter + square / MEMORY_SECONDS - jitter * renewed,
           real && (nextShare > HEAVY || nextShare < LIGHT) ? secondsUneven + 1 : 0,
           real && (nextShare > FAR_HEAVY || nextShare < FAR_LIGHT) ? secondsFar + 1 : 0);
     }
   }
 
   private Map<Member, Streak> streaks = new HashMap<>();
+  private double lastMean;
 
   /** Call once a second. */
   void observe(Map<Member, Double> weights) {
     double mean = BalancePlan.mean(weights);
+    // When traffic stops, the shares keep what chance made of them, so the jitter must stay too.
+    double keptLoad = lastMean * StrictMath.exp(-1 / MEMORY_SECONDS);
+    double renewed = Math.clamp(1 - keptLoad / mean, 0, 1 / MEMORY_SECONDS);
+    lastMean = mean;
     double chance = DEVIATIONS * usualDeviation();
     Map<Member, Streak> next = HashMap.newHashMap(weights.size());
-    weights.forEach((node, weight) -> next.put(node, streak(node).next(weight / mean, chance)));
+    weights.forEach(
+        (node, weight) -> next.put(node, streak(node).next(weight / mean, chance, renewed)));
     streaks = next;
   }
 
