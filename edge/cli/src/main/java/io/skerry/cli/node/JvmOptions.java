@@ -96,6 +96,16 @@ public final class JvmOptions {
           "-XX:PerBytecodeTrapLimit=0");
 
   /**
+   * A quarter of the usual thresholds. Code that is not optimized updates counters, and where every
+   * wake-up finds the caches cold those cost more than compiling: see journal/cold-loops.md.
+   */
+  private static final List<String> OPTIMIZE_SOONER =
+      List.of(
+          "-XX:Tier4InvocationThreshold=1250",
+          "-XX:Tier4MinInvocationThreshold=150",
+          "-XX:Tier4CompileThreshold=4000");
+
+  /**
    * For the node that a cache is made from. The JVM puts off for 50,000 calls what its training did
    * not optimize, so these seconds must compile all that a node would in its first minutes.
    */
@@ -244,6 +254,7 @@ public final class JvmOptions {
       options.addAll(LESS_INTERPRETING);
       options.addAll(role.role() == Role.STORAGE ? LESS_COMPILING : List.of());
       options.addAll(crowded ? LESS_INLINING : List.of());
+      options.addAll(crowded ? OPTIMIZE_SOONER : List.of());
       if (System.getProperty("os.name").equals("Linux")) {
         options.add("-XX:+UseTransparentHugePages");
         // The C library keeps the compiler's scratch memory unless it is asked to give it back.

@@ -35,6 +35,9 @@ final class Imbalance {
   /** Chance seldom takes any of a thousand nodes this many standard deviations from the mean. */
   private static final double DEVIATIONS = 4;
 
+  /** A move has shown in a node's load, and in the change of that, after this long. */
+  private static final int SECONDS_TO_REPORT = 3;
+
   /**
    * One node's share of the mean load.
    *
@@ -42,21 +45,40 @@ final class Imbalance {
    * @param jitter the mean square by which a change differs from the last, which no trend adds to
    */
   private record Streak(
-      double share, double change, double jitter, int secondsUneven, int secondsFar) {
-    static final Streak NONE = new Streak(1, 0, 0, 0, 0);
+      double share,
+      double change,
+      double jitter,
+      int regions,
+      int secondsStill,
+      int secondsUneven,
+      int secondsFar) {
+    static final Streak NONE = new Streak(1, 0, 0, 0, 0, 0, 0);
 
-    Streak next(double nextShare, double chance, double renewed) {
+    /** A change of its regions, or of the number of nodes, is a step in its share and no chance. */
+    Streak next(double nextShare, int nextRegions, Second second) {
       double nextChange = nextShare - share;
-      double square = (nextChange - change) * (nextChange - change);
-      boolean real = Math.abs(nextShare - 1) > chance || nextShare < NEARLY_EMPTY;
+      int still = nextRegions == regions && second.sameNodes ? secondsStill + 1 : 0;
+      double surprise = still > SECONDS_TO_REPORT ? nextChange - change : 0;
+      boolean real = Math.abs(nextShare - 1) > second.chance || nextShare < NEARLY_EMPTY;
       return new Streak(
           nextShare,
           nextChange,
-          jitter + square / MEMORY_SECONDS - jitter * renewed,
+          jitter + surprise * surprise / MEMORY_SECONDS - jitter * second.renewed,
+          nextRegions,
+          still,
           real && (nextShare > HEAVY || nextShare < LIGHT) ? secondsUneven + 1 : 0,
           real && (nextShare > FAR_HEAVY || nextShare < FAR_LIGHT) ? secondsFar + 1 : 0);
     }
   }
+
+  /**
+   * What holds for all nodes.
+   *
+   * @param chance how far from the mean a share may lie by chance
+   * @param renewed the part of the loads that is new. When traffic stops, the shares keep what
+   *     chance made of them, so the jitter must stay too
+   */
+  private record Second(double chance, double renewed, boolean sameNodes) {}
 
   private Map<Member, Streak> streaks = new HashMap<>();
   private double lastMean;
@@ -64,15 +86,18 @@ final class Imbalance {
   /** Call once a second. */
   void observe(Map<Member, Double> weights) {
     double mean = BalancePlan.mean(weights);
-    // When traffic stops, the shares keep what chance made of them, so the jitter must stay too.
     double keptLoad = lastMean * StrictMath.exp(-1 / MEMORY_SECONDS);
-    double renewed = Math.clamp(1 - keptLoad / mean, 0, 1 / MEMORY_SECONDS);
-    lastMean = mean;
-    double chance = DEVIATIONS * usualDeviation();
+    var second =
+        new Second(
+            DEVIATIONS * usualDeviation(),
+            Math.clamp(1 - keptLoad / mean, 0, 1 / MEMORY_SECONDS),
+            weights.size() == streaks.size());
     Map<Member, Streak> next = HashMap.newHashMap(weights.size());
     weights.forEach(
-        (node, weight) -> next.put(node, streak(node).next(weight / mean, chance, renewed)));
+        (node, weight) ->
+            next.put(node, streak(node).next(weight / mean, node.leads.size(), second)));
     streaks = next;
+    lastMean = mean;
   }
 
   /**
