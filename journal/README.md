@@ -40,6 +40,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [One numbering, from the gateway to the log](one-numbering.md)
 - [What a sample of remote write costs a gateway](cost-of-a-sample.md)
 - [Where a write waits](where-a-write-waits.md)
+- [The slowest writes on 150 nodes](slowest-writes.md)
 - [What a request costs a gateway](cost-of-a-request.md)
 - [What three guards make a client wait](guards-off-the-path.md)
 - [A gateway that is quick when it opens](gateway-warm-up.md)
@@ -49,6 +50,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [The road of the write path's speed](ingest-speed.md)
 - [What a part costs a storage node](cost-of-a-part.md)
 - [What a message costs a storage node](cost-of-a-message.md)
+- [A loop that always wakes cold](cold-loops.md)
 - [Numbers in place of labels](series-numbers.md) (superseded in part)
 - [A table of series that outlives flushes](table-of-series.md)
 - [The log acknowledges to the gateway](receipts.md)

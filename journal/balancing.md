@@ -109,6 +109,21 @@ In `BalanceTest`'s model of the shrinking, each of the three nodes now has 5 to 
 answer existed: a node with only large, quiet regions gave them up until it was at the limit for memory, and could then
 take nothing, so the others stayed at 1.2 times the mean rate. A node now always takes regions that are far leaner than its own.
 
+## Chasing chance
+
+At the full shape the balancer made 2,500 to 3,500 moves of its own. Its log showed that nearly all were planned in the 80 s in which the benchmark loads the earlier hour, in rounds of up to 1,024.
+That load comes in requests of 20,000 points, under two a second for each node. Chance alone then spreads the nodes' rates by a seventh, and the band is a tenth.
+
+A node now counts as uneven only beyond four standard deviations of the median node's share. The controller takes those from how each share's change differs from the last, which a trend does not add to, so no message changed.
+A longer wait for every node was not built, since it would also put off the mending of a real skew. While most nodes are short of CPU, only urgent moves are made.
+
+In `BalanceTest`'s model of such a load, 121 moves became fewer than 30. Two things were wrong in the first version (f72d37ec):
+
+- **It took added nodes and moves for jitter,** and so filled new nodes too slowly on some seeds. Seconds with such a step no longer count, and 100 seeds pass.
+- **It forgot the jitter when traffic stopped,** though the shares keep what chance made of them.
+
+With that version, six runs of the full shape still made 618 to 1,887 moves, most beside an overload or after failovers. The two mends were not run at that size.
+
 ## The rules in 0.7.0
 
 Regions are first placed once no storage node has arrived for 0.5 s, plus 1 s for each 2,000 regions,
