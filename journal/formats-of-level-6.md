@@ -130,6 +130,8 @@ A gateway puts `cluster/backups/ended` when a backup tells it to, at any level.
 
 **Revisions** have the planned mark. `max_revision` needed no new field: it [travels as a condition](revisions.md#the-limit-is-a-matcher) on the label with no name. A token's oldest time is `limit/age/TOKEN`, in milliseconds.
 
+**Gateways' numbers** need no level and no new frame. A new leader [checks them by a checksum](one-numbering.md) of its table's first texts, so they do not depend on a commit, or on who starts a new table.
+
 **The rank.** Rule 6 needed one exception to rule 2: from level 6, a log entry has bit 4 of its first byte set, and a region's writes are ranked from its first such entry. The manifest's tombstones gain the field `rankedFrom`, which says the same of its files.
 If it is absent, every file reads as in 0.8.0. A gateway's frame says that its parts are ranked, which 0.8.0 skips. [The entry](rank-of-copies.md#the-upgrade) has the reasons.
 
