@@ -69,3 +69,11 @@ The probe's first form stopped counting empty scans while a long one was open. I
 [Giving long scans every core](long-scans.md#how-many-cores) had made a year a quarter quicker, and small reads slower. Now a scan of over four hours doubles its threads, but only while the loop waits for a core under 4% of the time, and no short scan's thread waits a millisecond.
 Either wait ends the loan for half a second. That needs no count of cores, and sees other processes. Rules of the fleet borrow nothing, since on 150 nodes they all start at once.
 
+`tools/bench/history` with 1,500 meters and 13 months, on four cores. Figures are the median milliseconds of the fleet's year by zone, asked for the first time.
+
+| | Now | Before | VictoriaMetrics 1.79.5 |
+| --- | --- | --- | --- |
+| The cores were mostly idle. One run each, some minutes apart | 115, on 3.2 cores | Not run | 421, on 3.4 |
+| Other work filled them. Five runs in turn | 258, 268, 294, 299, 318 | 292, 293, 252, 285, 317 | 608, 510, 438, 454, 565 |
+
+So the aim of a third of the peer's time looks met on idle cores, but **that was not shown side by side.** On full cores nothing is gained, as intended. What borrowing costs writes on a half-busy machine was not measured.
