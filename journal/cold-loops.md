@@ -40,7 +40,7 @@ So one training may differ from the next by as much as a change gains. That was 
 The options hold only for storage nodes on a crowded machine.
 
 **Training starved its own compiler.** That thread gives way to the load. On six cores it compiled 15 methods a second, and the run ended with most of its queue undone, so the cache called those methods unimportant.
-With the wait, the trained node optimized 3,400 methods in place of 1,900. A node still optimizes about 500 more in its first two minutes of load.
+With the wait, the trained node optimized 3,400 methods in place of 2,000. A node still optimizes about 500 more in its first two minutes of load.
 
 **A timer must not run Netty's tasks twice between two polls.** The first version did, and so a request that had waited through a stall looked new. `UnreadBytesTest` caught it.
 
