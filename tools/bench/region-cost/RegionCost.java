@@ -1,5 +1,7 @@
 package io.skerry.lsm;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.management.ThreadMXBean;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Metrics;
@@ -20,6 +22,7 @@ import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.rows.DeltaRowsWriter;
 import io.skerry.rows.Digests;
 import io.skerry.rows.Keys;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Schema;
 import io.skerry.rows.Spellings;
 import io.skerry.rows.Values;
@@ -72,6 +75,10 @@ public final class RegionCost {
   private static final int WARM_TICKS = 1500;
   private static final int TICKS = 2500;
   private static final long START_MILLIS = 1_800_000_000_000L;
+
+  /** With {@code -Dreplica=true}, one device in each region is scraped by an HA pair's replica. */
+  private static final boolean HAS_REPLICA = Boolean.getBoolean("replica");
+
   private static final IntUnaryOperator SAME = IntUnaryOperator.identity();
 
   /** A region has so many sites of each of the three kinds. Its meters have four times as many. */
@@ -441,7 +448,12 @@ public final class RegionCost {
           labels.put("job", "scada-" + site % 12);
           labels.put("point", "" + (mix(at / 10, 0, 16_000) + place % 10));
         }
-        keys[at] = define(Keys.encode(labels));
+        Slice key = Keys.encode(labels);
+        if (HAS_REPLICA && site == shape.sites && device == 0) {
+          labels.put("replica", "a");
+          key = ReplicaMarks.replaceLabel("replica".getBytes(UTF_8), Keys.encode(labels));
+        }
+        keys[at] = define(key);
       }
       int length = 0;
       int last = kind == 1 ? place % 10 : 9;

@@ -262,6 +262,30 @@ final class RecentReadsTest {
     assertThat(guard.keys).as("the files' keys are not selected again").isLessThan(5L * devices);
   }
 
+  @Test
+  void aFileIsReadByTheNumbersOfATableThatHasStartedAgain() throws IOException {
+    var selection = new Selection(List.of(Matcher.metric("a")), 0, 9, Selection.Need.ALL_POINTS);
+    Model model = new Model();
+    for (int round = 0; round < 3; round++) {
+      if (round == 2) {
+        table = new SeriesTable(2, new Digests(0));
+        live = new WriteBuffer(table, 0, new Spellings());
+      }
+      var batch = new BatchBuilder();
+      for (int row = 0; row < 50; row++) {
+        int device = round == 2 ? 49 - row : row;
+        batch.point("a", labels(device), round, (long) device);
+        Labels.Builder series = Labels.builder().set(Labels.METRIC_NAME, "a");
+        labels(device).forEach(series::set);
+        model.put(series.build(), round, (long) device);
+      }
+      live.append(batch.build());
+      assertThat(Model.read(view(), selection, new PromQl())).isEqualTo(model.expected(selection));
+      files.add(store.flush(live.freeze(), "f" + round));
+      live = new WriteBuffer(table, 0, new Spellings());
+    }
+  }
+
   private SeriesSnapshot view() {
     List<BufferSnapshot> buffers = new ArrayList<>(frozen);
     buffers.add(live.snapshot());

@@ -6,6 +6,7 @@ import io.skerry.lsm.scan.MetricPart;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.series.LabelSink;
+import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.retention.Selector;
@@ -37,8 +38,8 @@ public record OrderedSource(Source source) implements Source {
   }
 
   @Override
-  public boolean indexesAllLabels() {
-    return source.indexesAllLabels();
+  public List<Matcher> indexed(List<Matcher> matchers) {
+    return source.indexed(matchers);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.skerry.lsm.scan;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.series.LabelSink;
+import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.retention.Selector;
@@ -25,9 +26,9 @@ public interface Source {
     return null;
   }
 
-  /** Whether a further matcher makes a scan cheaper, and builds no index. */
-  default boolean indexesAllLabels() {
-    return true;
+  /** Those of some matchers that would make a scan cheaper, and build no index. */
+  default List<Matcher> indexed(List<Matcher> matchers) {
+    return matchers;
   }
 
   /**

@@ -115,8 +115,7 @@ final class SeriesApart {
 
     @Override
     public Optional<SourceScan> scan(Selection selection, ScanGuard guard) {
-      Optional<SourceScan> found =
-          source.scan(source.indexesAllLabels() ? selection.and(shared) : selection, guard);
+      Optional<SourceScan> found = source.scan(selection.and(source.indexed(shared)), guard);
       found.ifPresent(this::narrow);
       return found.filter(each -> each.keyCount() > 0);
     }
