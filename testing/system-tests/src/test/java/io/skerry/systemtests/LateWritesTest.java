@@ -52,7 +52,8 @@ class LateWritesTest {
     List<NodeProcess> paused =
         List.of(cluster.nodes("controller").getFirst(), cluster.nodes("storage").getFirst());
     for (NodeProcess gateway : gateways) {
-      assertThat(send(gateway, "late v=0 1").join().status).isEqualTo(204);
+      Answered first = send(gateway, "late v=0 1").join();
+      assertThat(first.status).as(first.body).isEqualTo(204);
     }
     for (NodeProcess node : paused) {
       node.freeze();
