@@ -103,6 +103,7 @@ final class PointRestore implements Closeable {
           "the backup's HA pairs poll more rarely than this cluster expects, and would count twice; run 'skerry replica-label --interval %ds' first"
               .formatted(Math.ceilDiv(intervalMillis, 1000)));
     }
+    scan.foldRevisions(range::rolledUpUntilNanos);
     long series =
         scan.run(
             selections,

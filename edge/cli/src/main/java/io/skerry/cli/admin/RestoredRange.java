@@ -50,6 +50,11 @@ final class RestoredRange {
     return kept;
   }
 
+  /** The receiver may roll a series' earlier points up at any moment. */
+  long rolledUpUntilNanos(SeriesKey key) {
+    return pastGrace.of(key);
+  }
+
   long textsLeftOut() {
     return textsLeftOut.sum();
   }

@@ -58,6 +58,11 @@ public final class CursorSequence implements SeriesCursor {
   }
 
   @Override
+  public boolean hasRevisions() {
+    return current.hasRevisions();
+  }
+
+  @Override
   public boolean joinsCopies() {
     return joinsCopies;
   }

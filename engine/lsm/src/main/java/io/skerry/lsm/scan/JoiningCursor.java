@@ -236,6 +236,11 @@ final class JoiningCursor implements SeriesCursor {
   }
 
   @Override
+  public boolean hasRevisions() {
+    return walk.hasRevisions();
+  }
+
+  @Override
   public boolean joinsCopies() {
     return true;
   }
