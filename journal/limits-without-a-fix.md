@@ -15,6 +15,7 @@ Thirteen scripts were left. As open bugs they did harm: each round tried them ag
 | `pair_late_scrape_after_miss_doubles` | a's late sample is an early one of the next scrape | No. The writes are ordinary, and the read cannot know |
 | `pair_delete_hides_sample_outside` | With no three scrapes in a row left, the pair might poll at a longer interval | It would refuse a plain delete for what a later one might do |
 | `skewed_short_lives_count_twice` | The clocks agree, and the target restarted twice as often | No |
+| `old_export_gains_unlabelled_point` | On a finalized cluster, a sample was corrected to the same value. Its export has the same lines, which the script checks, and that correction must outlive the replica's delete. Only their order differs, and requests cut between lines | It would refuse that export too. 0.8.0 writes the file, so nothing can be added to it |
 | `late_write_undoes_correction`, `client_retry_undoes_correction` | The sender means to go back to the old value. The bytes and the moment are the same | Refusing another value for a stored point would, but then no correction could be written |
 | `short_rollback_with_new_gateways` | The write was never made. Every disk and every witness is bit for bit the same | That cluster must serve |
 | `known_two_cloned_voters` | On one side, a site is cut off. On the other, two nodes were moved | The copies are refused, until the operator says something false |
