@@ -7,7 +7,7 @@ import http.client, http.server
 from lib import CONTROL, Cluster, bg, ms, until, verdict
 
 HOUR, READINGS = 3_600_000, 100_000
-c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica', '--replica-interval', '1m'])
+c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica', '--replica-interval', '1m'], opts={'s': '--deletion-delay 1s'})
 start, backups = ms() // HOUR * HOUR - 240 * HOUR, c.store + '-backups'
 assert c.write('\n'.join(f'm,site=s1,replica=a v=1 {start + i * 1000}' for i in range(1, READINGS + 1)))[0] == 204
 assert c.write(f'm,site=s1 v=1001 {start + 60_000}')[0] == 204
