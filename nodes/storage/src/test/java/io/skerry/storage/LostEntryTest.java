@@ -49,6 +49,8 @@ class LostEntryTest {
     rig.write(0, 2, 0);
     loseTheNextEntry();
     Sender other = anotherSender();
+    // So many series fill the buffer, and an entry that s1 has checkpointed is not lost.
+    rig.world.store().failPuts(key -> cutOff && key.startsWith("manifests/"));
     writeSeries(other, series, 1);
     if (leaderChanges) {
       rig.lead("s1", 0);
