@@ -50,6 +50,7 @@ final class GroupPart implements MetricPart {
       BufferContents contents, Slice metric, Selection range, ScanGuard guard) {
     List<MetricPart> parts = new ArrayList<>();
     long bytes = 0;
+    boolean isLatest = range.need() == Selection.Need.LATEST_NUMBER;
     for (int number = 0; number < contents.groupCount; number++) {
       int field = contents.schemas.fieldNamed(contents.schemaOfGroup[number], metric);
       if (field == Schemas.SEVERAL_FIELDS) {
@@ -57,8 +58,8 @@ final class GroupPart implements MetricPart {
       } else if (field != Schemas.NO_FIELD) {
         var part = new GroupPart(contents, contents.groups[number], field, range, guard);
         parts.add(part);
-        bytes += OBJECT_BYTES + (long) HEAP_PER_TAIL_ROW * part.tailCount;
-        if (bytes > 2L * guard.batchBytes()) {
+        bytes += OBJECT_BYTES + (isLatest ? 0 : (long) HEAP_PER_TAIL_ROW * part.tailCount);
+        if (bytes > 3L * guard.batchBytes()) {
           return null;
         }
       }

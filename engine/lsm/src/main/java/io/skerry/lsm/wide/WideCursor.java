@@ -77,6 +77,11 @@ abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, R
   }
 
   @Override
+  public long batch() {
+    return current / scan.batchSeries;
+  }
+
+  @Override
   public SeriesKey key() {
     return keyAt(current);
   }

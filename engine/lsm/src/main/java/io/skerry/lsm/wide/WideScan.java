@@ -42,6 +42,9 @@ public final class WideScan {
 
   private static final int BYTES_PER_SERIES = 64;
 
+  /** It holds all of its series at once, which may be those of so many batches. */
+  private static final int BATCHES_MAX = 3;
+
   final String metric;
   final Selection selection;
   final KeyTable table;
@@ -58,6 +61,9 @@ public final class WideScan {
 
   /** The most series that one source has. */
   final int usualCount;
+
+  /** How many series a reader should hold at once. */
+  final int batchSeries;
 
   /** Whether the table's index has left few keys, and about how many series it may then have. */
   final boolean isNarrow;
@@ -88,6 +94,7 @@ public final class WideScan {
       most = Math.max(most, count);
     }
     usualCount = most;
+    batchSeries = Math.max(1, guard.batchBytes() / BYTES_PER_SERIES);
     BitSet candidates = choice.candidates();
     isNarrow = candidates != null;
     selectedCount = candidates == null ? most : Math.min(most, candidates.cardinality());
@@ -174,8 +181,6 @@ public final class WideScan {
     }
     var scan = new WideScan(metric, selection, choice, sources, guard);
     int countMax = choice.isNarrow() ? NARROW_COUNT_MAX : Integer.MAX_VALUE;
-    return scan.usualCount > Math.min(countMax, guard.batchBytes() / BYTES_PER_SERIES)
-        ? null
-        : scan;
+    return scan.usualCount > Math.min(countMax, BATCHES_MAX * scan.batchSeries) ? null : scan;
   }
 }
