@@ -286,6 +286,28 @@ final class RecentReadsTest {
     }
   }
 
+  @Test
+  void anOpenCursorKeepsItsRowsWhileTheyArePackedIntoABlock() {
+    writeRounds(0, 1000);
+    var selection = new Selection(List.of(Matcher.metric("a")), 0, 999, Selection.Need.ALL_POINTS);
+    SeriesCursor series = view().open(selection, new PromQl());
+    writeRounds(1000, 2000);
+    live.snapshot().load();
+
+    for (int device = 0; device < 2; device++) {
+      assertThat(series.next()).isTrue();
+      assertThat(series.pointCount()).isEqualTo(1000);
+    }
+  }
+
+  private void writeRounds(int from, int to) {
+    var batch = new BatchBuilder();
+    for (long nanos = from; nanos < to; nanos++) {
+      batch.point("a", labels(0), nanos, 1L).point("a", labels(1), nanos, 1L);
+    }
+    live.append(batch.build());
+  }
+
   private SeriesSnapshot view() {
     List<BufferSnapshot> buffers = new ArrayList<>(frozen);
     buffers.add(live.snapshot());
