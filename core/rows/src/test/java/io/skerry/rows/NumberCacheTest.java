@@ -82,6 +82,33 @@ class NumberCacheTest {
     reader.join();
   }
 
+  /** A key's home changes when its rows begin to spread, and its slot is then written in place. */
+  @Test
+  void aReaderNeverGetsOneHomeWithAnothersNumber() {
+    long low = lows[0];
+    var reader =
+        CompletableFuture.runAsync(
+            () -> {
+              var key = new KeyDigest();
+              for (int finds = 0; finds < 2_000_000; ) {
+                if (cache.find(low, ~low, key)) {
+                  finds++;
+                  if (NumberCache.number(key.entry) != key.partition) {
+                    throw new AssertionError("a search by the hash found a slot half written");
+                  }
+                }
+                long entry = cache.find(low, ~low, 1);
+                if (entry != NumberCache.UNKNOWN && NumberCache.number(entry) != 1) {
+                  throw new AssertionError("a search in one home found a slot half written");
+                }
+              }
+            });
+    for (int home = 0; !reader.isDone(); home ^= 1) {
+      cache.put(low, ~low, home, NumberCache.entry(stamp, home, 1));
+    }
+    reader.join();
+  }
+
   private void putAll(int from, int to) {
     for (int text = from; text < to; text++) {
       cache.put(lows[text], ~lows[text], text, NumberCache.entry(stamp, text, text % 1000));
