@@ -145,6 +145,11 @@ class AdmissionTest {
     for (int turn = 0; turn < 30; turn++) {
       test.world.after(ofMillis(155L * turn), () -> test.gateway().work(ofMillis(150)));
     }
+    for (int turn = 0; turn < 180; turn++) {
+      test.world.after(
+          ofMillis(25).plusNanos(100_000).multipliedBy(turn),
+          () -> test.nodes.forEach(node -> node.starve(ofMillis(25))));
+    }
     steadily(ONE, BOARDS, ofMillis(100), ofSeconds(4));
     steadily(FLEET, BOARDS, ofSeconds(10), Duration.ofMinutes(10));
     test.world.runFor(Duration.ofMinutes(10));

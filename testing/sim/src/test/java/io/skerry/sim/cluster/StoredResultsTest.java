@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.format.Feature;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.promql.plan.Result;
@@ -22,6 +23,7 @@ import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.Workforce;
 import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,9 +33,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A region's cached results outlive its moves, change no answer, and go with what they hold. */
@@ -44,6 +48,7 @@ final class StoredResultsTest {
   private static final long FIRST = (Writers.NOW_NANOS / 1_000_000 / DAY - 9) * DAY;
   private static final QueryTimes TIMES = new QueryTimes(FIRST, FIRST + (STEPS - 1) * STEP, STEP);
   private static final Duration SLOW_PUT = Duration.ofSeconds(90);
+  private static final Duration PUT_WINDOW = Duration.ofSeconds(150);
   private static final int METERS = 12;
   private static final String CUSTOMER = "the-customer-who-left";
   private static final String FLEET = "sum(sum_over_time(kwh{kind='solo'}[6h]))";
@@ -65,6 +70,10 @@ final class StoredResultsTest {
   }
 
   private void start(long seed, Duration flushAge) {
+    start(seed, flushAge, _ -> {});
+  }
+
+  private void start(long seed, Duration flushAge, Consumer<SimWorld> beforeStart) {
     random = new Random(seed);
     test =
         new PairedCluster(
@@ -73,6 +82,7 @@ final class StoredResultsTest {
             cluster -> {
               cluster.setDay(Duration.ofDays(1));
               cluster.setFlushAge(flushAge);
+              beforeStart.accept(cluster.world());
             });
     for (int meter = 0; meter < METERS; meter++) {
       write("" + meter, 0, STEPS, 0);
@@ -159,6 +169,76 @@ final class StoredResultsTest {
     assertThat(test.cluster.placesThatHold(CUSTOMER)).isEmpty();
   }
 
+  /** What comes between a put and the delete. */
+  enum Event {
+    NOTHING,
+    MOVE,
+    SPLIT,
+    CRASH
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aPurgeTakesThoseOfAPutThatWasNotAnswered(Event event) {
+    start(1, Duration.ofMinutes(1), world -> world.store().setPutWindow(PUT_WINDOW));
+    write(CUSTOMER, 0, STEPS, 0);
+    test.operator.flush(PairedCluster.PATIENCE);
+    test.world.store().setRepeatedPuts(key -> key.endsWith(".results"));
+    watchUntilStored("max by (meter) (kwh)");
+    long landsNanos = test.world.nowNanos() + PUT_WINDOW.minusSeconds(20).toNanos();
+    SimStore sent = test.world.store().copy();
+    List<String> keys = resultKeys();
+    test.world.store().setRepeatedPuts(_ -> false);
+    cause(event);
+    delete(CUSTOMER, FIRST, FIRST + STEPS * STEP);
+    test.operator.call(new AdminRequest.Purge(), _ -> {});
+
+    test.world.runFor(Duration.ofNanos(landsNanos - test.world.nowNanos()));
+    keys.forEach(key -> test.world.store().put(key, Slice.of(sent.get(key).orElseThrow())));
+    assertThat(anyResultHolds(CUSTOMER)).isTrue();
+    List<AdminReply> replies = new ArrayList<>();
+    test.operator.call(new AdminRequest.ListDeletes(), replies::add);
+    test.world.await("the list", PairedCluster.PATIENCE, () -> !replies.isEmpty());
+    assertThat(isPurged(replies.getFirst())).isFalse();
+    test.operator.await(
+        new AdminRequest.ListDeletes(), Duration.ofMinutes(5), StoredResultsTest::isPurged);
+    assertThat(test.cluster.placesThatHold(CUSTOMER)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MOVE", "SPLIT"})
+  void aPurgeWaitsForTheSlowPutOfAFormerLeader(Event event) {
+    start(1, Duration.ofMinutes(1));
+    write(CUSTOMER, 0, STEPS, 0);
+    test.operator.flush(PairedCluster.PATIENCE);
+    test.world.store().delayPuts(key -> key.endsWith(".results"), SLOW_PUT);
+    long beganNanos = test.world.nowNanos();
+    watchUntilStored("max by (meter) (kwh)");
+    cause(event);
+    delete(CUSTOMER, FIRST, FIRST + STEPS * STEP);
+    test.operator.await(
+        new AdminRequest.Purge(), Duration.ofMinutes(5), AdminReply.Done.class::isInstance);
+    assertThat(test.world.nowNanos() - beganNanos).isGreaterThan(SLOW_PUT.toNanos());
+    assertThat(test.cluster.placesThatHold(CUSTOMER)).isEmpty();
+  }
+
+  @Test
+  void noneIsStoredBeforeTheFinalizeAndOnlyTheLatestStayAfterIt() {
+    int before = Feature.STORED_RESULTS.level() - 1;
+    start(1, Duration.ofMinutes(1), world -> world.hosts().forEach(h -> h.setFormatLevel(before)));
+    refreshAndFlush(8);
+    assertThat(resultKeys()).isEmpty();
+
+    test.world.hosts().forEach(SimHost::finalizeUpgrade);
+    refreshAndFlush(8);
+    for (int refreshes = 0; refreshes < 12; refreshes++) {
+      ask(FLEET, true);
+      test.world.runFor(Duration.ofSeconds(5));
+    }
+    assertThat(kept("stored")).isGreaterThan(4);
+    assertThat(resultKeys()).hasSize(2);
+  }
+
   @Test
   void theyHoldNoUnflushedRowAndBackupsLeaveThemOut() throws IOException {
     start(1, Duration.ofMinutes(10));
@@ -202,6 +282,44 @@ final class StoredResultsTest {
     test.world.runFor(Duration.ofMillis(500));
   }
 
+  /** To every region. */
+  private void cause(Event event) {
+    List<AdminReply> replies = new ArrayList<>();
+    test.operator.await(
+        new AdminRequest.ListRegions(),
+        PairedCluster.PATIENCE,
+        reply -> reply instanceof AdminReply.Regions && replies.add(reply));
+    for (var region : ((AdminReply.Regions) replies.getFirst()).regions()) {
+      switch (event) {
+        case NOTHING -> {}
+        case MOVE -> test.change(new AdminRequest.Move(region.id(), ""));
+        case SPLIT -> test.change(new AdminRequest.Split(region.id()));
+        case CRASH -> test.crashAStorageNode(3);
+      }
+    }
+  }
+
+  private void refreshAndFlush(int times) {
+    for (int step = 0; step < times; step++) {
+      ask(FLEET, true);
+      write("5", step, step + 1, 0);
+      test.operator.flush(PairedCluster.PATIENCE);
+      test.world.runFor(Duration.ofSeconds(5));
+    }
+  }
+
+  private static boolean isPurged(AdminReply reply) {
+    return reply instanceof AdminReply.DeleteList listing
+        && listing.deletes().purgedThrough() > 0
+        && listing.lingering().isEmpty();
+  }
+
+  private List<String> resultKeys() {
+    return test.world.store().list("regions/").stream()
+        .filter(key -> key.endsWith(".results"))
+        .toList();
+  }
+
   private void delayResults(int millis) {
     test.world.store().delayGets(key -> key.endsWith(".results"), Duration.ofMillis(millis));
   }
@@ -219,8 +337,18 @@ final class StoredResultsTest {
   }
 
   private void compareAll() {
-    for (String panel : PANELS) {
-      assertThat(ask(panel, true)).as(panel).isEqualTo(ask(panel, false));
+    PANELS.forEach(panel -> compare(panel, List.of()));
+    compare(FLEET, List.of(Matcher.upToRevision(0)));
+  }
+
+  /** Points can expire between two reads, so the right answer is taken before and after. */
+  private void compare(String panel, List<Matcher> scope) {
+    List<String> before = ask(panel, TIMES, false, scope);
+    List<String> cached = ask(panel, TIMES, true, scope);
+    if (before.equals(ask(panel, TIMES, false, scope))) {
+      assertThat(cached).as(panel).isEqualTo(before);
+    } else {
+      compare(panel, scope);
     }
   }
 
@@ -341,8 +469,12 @@ final class StoredResultsTest {
   }
 
   private List<String> ask(String text, QueryTimes times, boolean cached) {
+    return ask(text, times, cached, List.of());
+  }
+
+  private List<String> ask(String text, QueryTimes times, boolean cached, List<Matcher> scope) {
     List<String> lines = new ArrayList<>();
-    for (Result.Series series : test.ask(text, times, PairedCluster.BY_SITE, cached)) {
+    for (Result.Series series : test.ask(text, times, PairedCluster.BY_SITE, cached, scope)) {
       lines.add(
           series.labels() + Arrays.toString(series.millis()) + Arrays.toString(series.values()));
     }
