@@ -119,6 +119,7 @@ One object was not planned: `cluster/stopped/NODE` says that a storage node [sto
 **Reads.** Nothing stored changes. A range function's message says that it may [anchor at any age](bills.md), and how far a smoothed window looks ahead, from level 6. A read's `Open` has the settings' version, and a frame's deadline two [readings of the node's clock](woken-storage-nodes.md). Those need no level, since 0.8.0 skips them and zero means unknown.
 
 **The log.** The note's position and `log/lost-disks/` are [as planned](log-rejoin.md). The statement names an incarnation that it stores as a fence, so it lapses at the node's next start.
+A replica's answer to a recovery gains `holdsAll`, at any level: 0.8.0 skips it, and without it a node keeps an unreadable sector.
 The marker has no boot id, since it is kept only on a file system in memory. It has the incarnation and the trusted topics, which the plan had missed.
 A gateway puts `cluster/backups/ended` when a backup tells it to, at any level.
 

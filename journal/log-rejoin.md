@@ -54,7 +54,7 @@ The lost disk is refused at a start. That is not needed for safety, since it wou
 
 [Two fixes had lost points](bugs/unreadable_sector_stops_log.md). Both guessed that an error would last. This one does not ask whether it will, but whether anything would be lost if it did.
 
-A load reads an unreadable page as zeros. The node then answers nobody, changes no file and keeps loading again, until each topic has demoted it, or has whole logs on its other voters of which one reaches as far as its own did.
+A load reads an unreadable page as zeros. The node then answers nobody, changes no file and keeps loading again, until each topic has demoted it, or has whole logs on its other voters of which one holds every entry as far as its own reached.
 It knows how far that was if the topic has an entry behind the last bad page, since an entry replaces whatever came at or after it. Then the usual repair of damage runs.
 Two nodes with errors wait for each other, so an error on every disk deletes nothing. The file of floors is replaced, and a segment with a bad page is never reused.
 
@@ -62,11 +62,13 @@ Two nodes with errors wait for each other, so an error on every disk deletes not
 | --- | --- |
 | Take a page for damage once it has failed for some seconds | Planted as `read-error-is-damage`, with a second's patience. Beside an old disk and a lagging one the simulator fails in its 20th run |
 | Give it up only once demoted | Safe, but after a loss of power the peers wait for this node, and so never demote it |
-| **Also when a peer reaches as far** | Chosen |
+| Also when a peer's log reaches as far | It lost a write. A peer on an empty disk reaches as far once it has a snapshot, and has yet to fetch the entries from this very node |
+| **Also when a peer has every entry that far on its disk** | Chosen. A peer of 0.8.0 does not say so, and then the node waits to be demoted |
 | Take the peers' log up to the hole, and keep the own entries behind it | It would end the wait below. The node would have to withhold its answers across restarts. Not built |
 
 **What is left.** If all three machines restart, and the disk with the bad sector is ahead of both others or has the sector at its end, the topic waits. Those entries may be uncommitted, or committed with a peer that is now on an old disk.
 The node says so, and an empty directory ends it. Errors that pass in the middle of a repair make it the topic's one bad disk: a first version of `ChaosTest` did not count it so, and in 3 of 4,000 seeds wiped a second disk meanwhile, which stopped the topic.
+Counting it so also kept errors away from a disk that was bad already, which hid the loss above. `ChaosTest` now allows that order, and found it in 1 of 3,000 seeds.
 
 ## Room for a restart
 

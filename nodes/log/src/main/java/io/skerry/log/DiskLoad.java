@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
  * <p>A read error may pass. A node that took it for damage would tell of a shorter log than it has,
  * and beside one old disk that loses writes. So the node answers nobody, changes no file and keeps
  * reading again, until no topic needs what the sector may hold. A topic does not if it has demoted
- * this node, or if its other voters' logs are whole and one reaches as far as this one did.
+ * this node, or if its other voters' logs are whole and one holds every entry as far as this one
+ * reached.
  */
 final class DiskLoad {
   private static final Logger LOG = LoggerFactory.getLogger(DiskLoad.class);
@@ -151,14 +152,18 @@ final class DiskLoad {
 
   private boolean mayNeed(int topic, DiskContents contents) {
     List<String> others = otherVoters(topic);
-    List<Position> wholeLogs =
+    List<PeerMessage.RecoveryResponse> wholeLogs =
         others.stream()
             .map(voter -> answers.get(new Witness(topic, voter)))
             .filter(Objects::nonNull)
             .filter(PeerMessage.RecoveryResponse::whole)
-            .map(PeerMessage.RecoveryResponse::last)
             .toList();
-    Position best = wholeLogs.stream().max(Comparator.naturalOrder()).orElse(Position.START);
+    Position best =
+        wholeLogs.stream()
+            .filter(PeerMessage.RecoveryResponse::holdsAll)
+            .map(PeerMessage.RecoveryResponse::last)
+            .max(Comparator.naturalOrder())
+            .orElse(Position.START);
     return wholeLogs.size() < others.size()
         || contents.endOfUnreadable(topic).map(best::isBefore).orElse(true);
   }

@@ -15,7 +15,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /**
@@ -39,6 +41,9 @@ final class Chaos {
 
   /** The chance that a step lasts long enough for a silent voter to be demoted. */
   private final double lingering;
+
+  /** The nodes that have met read errors, until they are ready. */
+  private final Set<String> misread = new TreeSet<>();
 
   /** The one node whose disk is bad, until it has made that good. */
   private String badDisk = "";
@@ -140,8 +145,11 @@ final class Chaos {
       }
       wishes.forEach(cluster::want);
       if (!corrupted && !badDisk.isEmpty() && recovered(badDisk)) {
-        cluster.host(badDisk).disk().makeReadable();
         badDisk = "";
+      }
+      for (String id : misread.stream().filter(this::recovered).toList()) {
+        cluster.host(id).disk().makeReadable();
+        misread.remove(id);
       }
     }
     heal();
@@ -255,8 +263,13 @@ final class Chaos {
     }
   }
 
+  private boolean maySpoil(SimHost host) {
+    return (badDisk.isEmpty() || badDisk.equals(host.id()))
+        && misread.stream().allMatch(host.id()::equals);
+  }
+
   private void spoilDisk(SimHost host) {
-    if (!badDisk.isEmpty() && !badDisk.equals(host.id())) {
+    if (!maySpoil(host)) {
       return;
     }
     badDisk = host.id();
@@ -281,7 +294,7 @@ final class Chaos {
   }
 
   private void loseDiskForGood(SimHost host) {
-    if (badDisk.isEmpty() || badDisk.equals(host.id())) {
+    if (maySpoil(host)) {
       badDisk = host.id();
       host.losePower();
       host.disk().wipe();
@@ -294,12 +307,15 @@ final class Chaos {
     }
   }
 
-  /** A sector that is given up is damage, so this counts as the bad disk too. */
+  /**
+   * Errors may come beside an old or empty disk, and on several nodes. A sector that is given up is
+   * damage, so no other disk is spoiled afterwards until the node is ready.
+   */
   private void failReadsForAWhile(SimHost host) {
-    if (!badDisk.isEmpty() && !badDisk.equals(host.id())) {
+    if (corrupted && !badDisk.equals(host.id())) {
       return;
     }
-    badDisk = host.id();
+    misread.add(host.id());
     host.losePower();
     Map<String, byte[]> files = host.disk().image().files();
     List<String> names =

@@ -78,7 +78,8 @@ class ReplicaRulesTest {
                 true,
                 0,
                 Optional.of(outline),
-                Optional.empty()));
+                Optional.empty(),
+                true));
       } else if (following && envelope.body() instanceof PeerMessage.AppendEntries asked) {
         hasGaps |=
             leapsAtRemoval

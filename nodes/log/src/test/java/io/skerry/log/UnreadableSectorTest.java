@@ -2,7 +2,9 @@ package io.skerry.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.log.raft.PeerMessage;
 import io.skerry.testkit.SimDisk;
+import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.Comparator;
@@ -87,6 +89,36 @@ class UnreadableSectorTest {
 
     disk.makeReadable();
     assertThat(new Client(cluster, history, "s2").takeOver(0).committed).isEqualTo(8);
+  }
+
+  /** A snapshot takes a log as far at once, and its entries follow. */
+  @Test
+  void besideAnEmptiedDiskThatIsStillFetchingItIsNotGivenUp() {
+    cluster.host(third).losePower();
+    cluster.await("a pair", () -> !cluster.storedAsVoter(third));
+    client.write(lease, 8, 200);
+    world.runFor(Duration.ofSeconds(1));
+    SimNetwork.Filter noFetches =
+        (_, _, message) ->
+            !(message instanceof PeerMessage.Envelope sent
+                && sent.body() instanceof PeerMessage.FetchRegion);
+    world.network().addFilter(noFetches);
+    cluster.host(partner).losePower();
+    cluster.host(partner).disk().wipe();
+    cluster.start(partner);
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(cluster.status(partner, 0).orElseThrow().waiting()).contains("fetching");
+
+    cluster.host(leader).losePower();
+    client.host.losePower();
+    SimDisk disk = cluster.host(leader).disk();
+    disk.makeUnreadable(lastSegment(leader), 600);
+    cluster.start(leader);
+    world.runFor(Duration.ofSeconds(30));
+    disk.makeReadable();
+    world.network().removeFilter(noFetches);
+
+    assertThat(new Client(cluster, history, "s2").readAll(0, 1 << 20)).isEqualTo(8);
   }
 
   @Test

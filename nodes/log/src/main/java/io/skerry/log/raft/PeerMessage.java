@@ -113,6 +113,8 @@ public sealed interface PeerMessage {
    * @param storedVersion the latest membership that it has seen in the object store
    * @param outline always present; a record that a message has gained is optional
    * @param remnant see {@link Salvage#reach}
+   * @param holdsAll whether its disk has every unflushed entry up to {@code last}. After a snapshot
+   *     it has yet to fetch them
    */
   @Tag(11)
   record RecoveryResponse(
@@ -123,7 +125,8 @@ public sealed interface PeerMessage {
       boolean whole,
       long storedVersion,
       Optional<Outline> outline,
-      Optional<Position> remnant)
+      Optional<Position> remnant,
+      boolean holdsAll)
       implements PeerMessage {}
 
   /**

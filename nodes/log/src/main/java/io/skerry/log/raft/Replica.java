@@ -237,7 +237,8 @@ public final class Replica {
             log.whole(),
             storedVersion(),
             Optional.of(Outline.of(log)),
-            salvage.reach()));
+            salvage.reach(),
+            backfill.complete() && log.durableIndex() == log.lastIndex()));
     phase.onPeerLost(from);
   }
 
