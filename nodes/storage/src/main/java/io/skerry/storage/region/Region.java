@@ -582,6 +582,7 @@ public final class Region {
       }
       case Log.ClaimResult.Won won -> {
         services.metrics().claims.increment();
+        dropEntriesBeyond(won.state().nextSequence() - 1);
         Leader leader = new Leader(id, data, claim, won, services, workers);
         events.intake = leader.intake();
         leader.checkpointer().allowRewrites(!held());
@@ -597,6 +598,18 @@ public final class Region {
         }
         onReplayed();
       }
+    }
+  }
+
+  /** Only a rollback of every log disk leaves any. New entries would be taken for their repeats. */
+  private void dropEntriesBeyond(long lastLogged) {
+    if (data.applier().received() > lastLogged) {
+      LOG.warn(
+          "region {}: the log has gone back from entry {} to {}; replaying it",
+          id,
+          data.applier().received(),
+          lastLogged);
+      data.dropBuffers();
     }
   }
 
