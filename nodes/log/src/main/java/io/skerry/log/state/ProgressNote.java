@@ -38,7 +38,7 @@ public record ProgressNote(
   }
 
   /** Blocks. */
-  static ProgressNote load(ObjectStore store, int topic) throws IOException {
+  public static ProgressNote load(ObjectStore store, int topic) throws IOException {
     return store.get(key(topic)).map(FORMAT::decode).orElse(NONE);
   }
 

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -256,13 +257,15 @@ public final class Disasters {
     runUpTo(4);
     world.pick(world.hosts(Role.LOG)).kill();
     world.runFor(QUIET);
-    Map<Integer, List<String>> wentOn = idleTopics.thatWentOn();
+    Set<Integer> wentOn = idleTopics.thatWentOn();
     replaceLogDisks(right);
     world.runFor(QUIET);
     if (!wentOn.isEmpty() && !right.keySet().stream().allMatch(cluster::ready)) {
       // For these topics the right disks were a rollback too, which takes an operator.
       stopEverything();
-      force(wentOn, 0);
+      Map<Integer, List<String>> members = ForcedRecovery.members(world.store(), world.cluster());
+      members.keySet().retainAll(wentOn);
+      force(members, 0);
     }
   }
 

@@ -1,19 +1,18 @@
 package io.skerry.sim.faults;
 
 import io.skerry.base.cluster.RegionLayout;
-import io.skerry.log.ForcedRecovery;
 import io.skerry.log.members.StoredMembership;
+import io.skerry.log.state.Position;
 import io.skerry.log.state.ProgressNote;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -24,22 +23,25 @@ import java.util.Set;
 final class IdleTopics implements SimNetwork.Filter {
   private final SimWorld world;
   private final Map<Integer, StoredMembership> members;
-  private final Map<Integer, String> notes = new HashMap<>();
+  private final Map<Integer, Optional<Position>> noted = new HashMap<>();
   private final Set<Integer> flushed = new HashSet<>();
   private final Set<Integer> wentOn = new HashSet<>();
 
   IdleTopics(SimWorld world) throws IOException {
     this.world = world;
     members = StoredMembership.latest(world.store(), Map.of());
-    members.keySet().forEach(topic -> notes.put(topic, noteOf(topic)));
+    for (int topic : members.keySet()) {
+      noted.put(topic, notedOf(topic));
+    }
     for (String key : world.store().list(ManifestKey.PREFIX)) {
       ManifestKey.parse(key).ifPresent(manifest -> flushed.add(manifest.topic()));
     }
     world.network().addFilter(this);
   }
 
-  private String noteOf(int topic) {
-    return world.store().get(ProgressNote.key(topic)).map(Arrays::toString).orElse("");
+  /** Empty in the note of a topic that is held, which only stores its witnesses' proof. */
+  private Optional<Position> notedOf(int topic) throws IOException {
+    return ProgressNote.load(world.store(), topic).committed();
   }
 
   @Override
@@ -50,28 +52,22 @@ final class IdleTopics implements SimNetwork.Filter {
     return true;
   }
 
-  /**
-   * Stops watching. Gives the members of those that have answered a client or changed the store.
-   */
-  Map<Integer, List<String>> thatWentOn() throws IOException {
+  /** Stops watching. Gives those that have answered a client, noted a commit or changed members. */
+  Set<Integer> thatWentOn() throws IOException {
     world.network().removeFilter(this);
-    StoredMembership.latest(world.store(), Map.of())
-        .forEach(
-            (topic, now) -> {
-              if (!now.equals(members.get(topic)) || !noteOf(topic).equals(notes.get(topic))) {
-                wentOn.add(topic);
-              }
-            });
-    Map<Integer, List<String>> all = ForcedRecovery.members(world.store(), world.cluster());
+    for (var now : StoredMembership.latest(world.store(), Map.of()).entrySet()) {
+      int topic = now.getKey();
+      Optional<Position> commit = notedOf(topic);
+      if (!now.getValue().equals(members.get(topic))
+          || (commit.isPresent() && !commit.equals(noted.get(topic)))) {
+        wentOn.add(topic);
+      }
+    }
     RegionLayout layout = RegionLayout.load(world.cluster(), world.store());
-    all.keySet().retainAll(wentOn);
-    all.keySet()
-        .removeIf(
-            topic ->
-                (topic < world.cluster().topics() || flushed.contains(topic))
-                    && layout
-                        .leaves()
-                        .anyMatch(region -> world.cluster().topicOf(region) == topic));
-    return all;
+    wentOn.removeIf(
+        topic ->
+            (topic < world.cluster().topics() || flushed.contains(topic))
+                && layout.leaves().anyMatch(region -> world.cluster().topicOf(region) == topic));
+    return wentOn;
   }
 }
