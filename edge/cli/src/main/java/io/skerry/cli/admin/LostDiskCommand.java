@@ -18,7 +18,8 @@ public final class LostDiskCommand extends AdminCommand {
     var _ = client.post(admin + "/nodes/" + ClusterClient.escape(node) + "/lost-disk");
     return new Result(
         JsonNodeFactory.instance.objectNode().put("id", node).put("lost_disk", true),
-        "the topics of %s no longer wait for it. It can start again only on an empty directory"
+        ("the disk of %s now counts as empty, so each topic with two other sound disks goes on."
+                + " It can start again only on an empty directory")
             .formatted(node));
   }
 }

@@ -26,7 +26,8 @@ public final class LogCommand extends NodeCommand {
       if (statement.isPresent()) {
         throw new StartupException(
             ("%s is on a disk that skerry lost-disk has given up, as %s in the store says. Start %s"
-                    + " on an empty directory. skerry unflushed --export can still read this one")
+                    + " on an empty directory. skerry unflushed --export can still read this one."
+                    + " If that was a mistake, delete that object instead")
                 .formatted(directory, statement.get(), id));
       }
     }
