@@ -85,8 +85,9 @@ Now the note of progress has the committed position, and a leader whose position
 - It costs an idle topic one entry and one put every 10 s, as a busy one pays.
 - A rollback that passes no note and no write is no longer seen through a busy neighbour. It loses nothing, but the topic goes on, and putting the other disks back is then a rollback too.
   `BRIEF_ROLLBACK` met that in 5 of 177 runs, each with a topic 0 whose regions had all been split away. It now forces a topic that splits have emptied, as it did new ones, and still allows no loss.
-- **One such run in 177 still fails** (seed 102800, while the scenarios keep their order). The rollback passed only a split's seal, and the storage nodes restarted, so nobody had seen it. The region's next leader removed the sealed manifest as uncommitted.
+- **One such run in 3,000 still fails** (seed 151148 at 18e66a03). The rollback passed only a split's seal, and the storage nodes restarted, so nobody had seen it. The region's next leader removed the sealed manifest as uncommitted.
   Once the other disks were put back and forced, the log named that manifest, and the region could not open. That takes two swaps of all three disks, and is not mended.
+  `put_back_disks_name_removed_manifest` shows it with a plain flush, on 0.8.0 too, where only a neighbour that was behind would have held the topic.
 - One test then waited 30 s for a forced recovery to be noticed. A leader that the store holds up had read the members only once a minute, and now does so every 10 s.
 
 ## Zones

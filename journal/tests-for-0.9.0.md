@@ -252,3 +252,29 @@ The new copies have had no independent check. Eight gained only `rollups=last` o
 
 `months_last_bucket_is_split` follows the refusal of a cut bucket, and at first exported four points for three buckets. That looked like a regression, but the two months' files are rolled up one after the other.
 Polling showed the fourth point for 26 ms, and for 72 ms in 0.8.0, and both points had been written. The bug's fourth point stayed for good, so the copy now waits up to 5 s.
+
+## The log's rejoin
+
+[The design](log-rejoin.md) was read, and tried on real processes and with new seeds.
+
+| Tried | Result |
+| --- | --- |
+| `ChaosTest` with read errors beside an old or empty disk | **A lost write in 1 of 3,000 seeds.** [Fixed](log-rejoin.md#an-unreadable-sector) |
+| 3,000 seeds of `BRIEF_ROLLBACK` | Nine failed. In six the scenario forced a topic with members that had since changed, and one is [a known issue](log-rejoin.md#an-idle-topics-own-proof) |
+| The other two: "only committed entries are applied" | A move's target had applied an entry, all three log disks went back, and it won its claim before a witness was heard. Had a write come first, **it would have been acknowledged and skipped.** The claim now drops such buffers. This is outside the fault model, and the code was older than the rejoin |
+| Beside a dead leader: a directory put back with no reboot, then another crash; the disk that a marker names, after a run of 0.8.0 or one with a full `/dev/shm`; another node's marker | Each waited, and every write was kept. A plain crash went on |
+| `lost-disk` held up at three steps of the node's start, four at once, for a paused node, and with the store away | Nothing was lost, and a failed statement let no topic go on |
+| `lost-disk` for a second node of one topic | It is accepted, and the topic rightly waits. But the answer said that it would not, and the sound disk was refused with no way back. Both texts are mended |
+| Four log nodes in two zones, made by 0.8.0 | It restarted with mixed releases, upgraded with every point, and `status` named both zones |
+
+Markers take 4 KiB for each directory's path until a reboot, however often a node starts.
+
+| Changed test | Verdict |
+| --- | --- |
+| `ChaosTest` | **Weaker:** it kept read errors away from a bad disk, which hid the loss. Now only spoiling a disk *after* the errors waits |
+| `IdleTopics` | **Weaker:** a topic that was rightly held counted as gone on, since it stores its witnesses' proof. Only a noted commit counts now. The wider exemption follows the design, and allows no loss |
+| `BRIEF_ROLLBACK` without its wait | Stricter |
+| `OtherTopicsTest`, three cases of `WitnessesTest` | They tested the deleted check. The idle topic is still held and put back, now by its own proof |
+| Two cases of `RegroupTest` | `UnreadableSectorTest` is stricter: it compares the files' bytes, and reads every write |
+| `Rejoins` | Stricter: its old image is now always old |
+| Two scripts, `FullDisksTest`, `dead-log-and-restart`, the losses of power and `ConsoleTest`, which now lose the marker | As strict. Each gets its full recovery back, with the same checks |

@@ -48,6 +48,7 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 | [pair_rare_polls_counted_twice](pair_rare_polls_counted_twice.md) | Lost data or a wrong answer | No fix |
 | [proxy_delays_delete_without_id](proxy_delays_delete_without_id.md) | Lost data or a wrong answer | No fix |
 | [restore_before_finalize_revives_expired](before_the_finalize_from_0.7.0.md) | Lost data or a wrong answer | No fix |
+| [put_back_disks_name_removed_manifest](../log-rejoin.md#an-idle-topics-own-proof) | Lost data or a wrong answer | Open |
 | [short_rollback_with_new_gateways](short_rollback_goes_unseen.md) | Lost data or a wrong answer | No fix |
 | [table_lost_before_finalize](before_the_finalize_from_0.7.0.md) | Lost data or a wrong answer | No fix |
 | [late_put_stays_after_purge](late_put_outlives_purge.md) | Security | Open |
