@@ -18,6 +18,5 @@ These were found by reading, in the simulator or in a few runs, and have no scri
   In about 1 run of 400 on a slow store, none of a flood is stored for 20 s. A region that is [held by mistake](bugs/innocent_region_held_for_twenty_seconds.md), beside one that kills its leaders, can be unreadable for 20 s.
 - A region that stalls its leaders only later than 5 s after its replay is not held. A harmless one can be held if two storage nodes die often.
 - A forced recovery may keep an entry that was never committed, if every entry that replaced it is lost.
-- One sender that floods a gateway with live writes can have 15 in 16 of everyone's long panels refused there, while reads wait over 10 ms for a core. One write that the parsers refuse is enough for 2 s, whoever sent it. A lost zone can do the same, and a panel that only waits for the object store counts as long.
-  A gateway that has had no reads since a lack of CPU also judges its first few by its delay of that time. See [the check](tests-for-0.9.0.md#overload).
+- Long panels give way to refused writes only if most storage nodes report a delay. On a full machine the gateways' loops can be late first, and then no panel gives way. See [the check](tests-for-0.9.0.md#stored-results-and-long-reads).
 - In the simulator, on a store that takes 128 KiB a second, about one flooded failover in 50 holds reads for 18 s or stores none of the flood for 20 s. `FloodTest` shows it with [other seeds](whom-to-hold-back.md). With slow log disks, `NewTopicTest` has once seen topic 0 reported as short of replicas during a split.

@@ -208,10 +208,10 @@ A cancelled reading also no longer sets or clears the note of a failure, which i
 | Back-fill while the loop has rows queued | **It got no turn, instead of one in nine.** Fixed: only the gateway's own word on back-fill bars it, as in 0.8.0 |
 | A storage node that dies while the rest are frozen for 0.7, 1.5 or 10 s | Its regions were shared evenly within 4 s of the thaw |
 | The same with one survivor, which stalls for 750 ms in each second | **No failover in 57 s,** since each stall started the wait again. Fixed: it comes within five stalls |
-| Boards while writes are refused, ten minutes after a lack of CPU | **30 of 32 were refused,** on the word of a window that no read had used since. A read must now have met a delay in the last 5 s. [Some of it is left](suspected.md) |
+| Boards while writes are refused, ten minutes after a lack of CPU | **30 of 32 were refused,** on the word of a window that no read had used since. A read must now have met a delay in the last 5 s. [That rule has since changed](tail-of-reads.md#who-gives-way-to-refused-writes) |
 | A parser or a write that waits for ever, by reading | None found. A queued body leaves after 2 s whatever the loop says, and the loop's word is renewed at least at each sweep |
 | A closed region, by reading | Its writes do not count as queued, so parsers go on and no panel is refused |
-| One flooding sender, or a lost zone, by reading | [Either can fail other people's long panels](suspected.md), if CPU is short too |
+| One flooding sender, or a lost zone, by reading | Either could fail other people's long panels, if CPU was short too |
 | Log nodes of 0.8.0, by reading | Their `loopPercent` reads as 0, so until they are upgraded only a full link spreads leaders |
 
 | Fix taken out | Tests that then failed |
@@ -278,3 +278,25 @@ Markers take 4 KiB for each directory's path until a reboot, however often a nod
 | Two cases of `RegroupTest` | `UnreadableSectorTest` is stricter: it compares the files' bytes, and reads every write |
 | `Rejoins` | Stricter: its old image is now always old |
 | Two scripts, `FullDisksTest`, `dead-log-and-restart`, the losses of power and `ConsoleTest`, which now lose the marker | As strict. Each gets its full recovery back, with the same checks |
+
+## Stored results and long reads
+
+**No cache changed an answer.** On real processes 17 panels were compared with `nocache=1` 1,785 times, and 1,607 of those used the cache. They had revisions, lookbacks, `consumption`, pairs and subqueries. Each row ran once.
+
+| Tried | Result |
+| --- | --- |
+| 20 rounds of late points, revisions, deletes, splits, and changes of the lookback and the replica interval, each ending in moves, a kill or a pause | Equal. In the end no region had more than one object |
+| Spills while the store refused uploads, and then a kill | Equal |
+| A forced recovery that gave up rows, which were unflushed when the results were stored | The heirs used the results, and showed just the flushed state |
+| A backup, its restore, and a shorter retention with a kill | Equal, and neither the backup nor the new store had results |
+| A purge while the put of results took 8 s | The label was in an object before, and nowhere in the bucket afterwards |
+| One silent GET; every GET of 4 s silent | The panel took 1.3 s; 12.7 s, since the early repeat goes into the same hole |
+
+`StoredResultsTest` now also has unanswered puts, a former leader's slow put, the finalize and `max_revision`. Six of its seven new cases fail with the tracking of puts and the check of the level taken out. The seventh has a crash, which makes a purge wait anyway.
+
+| Changed test | Verdict |
+| --- | --- |
+| `StoredResultsTest.everyPanelIsTheSame…` | **Wrong at seed 14:** points expired between its two reads, and asked again they agreed. It now reads without the cache before and after, and repeats only if those two differ. Sixty seeds pass. Nobody else has checked that change |
+| `whileLiveWritesAreRefusedForCpuLongDashboardsAreToo` | Its checks are the same, but **the rule is narrower.** With the gateway's loop 150 ms late, all 40 long panels were answered while the nodes' loops were up to 5 ms late. From 9 ms on, 3 to 5 were. In [the collapse](collapse.md) the gateway's loop was the narrowest place, so that run must show whether the rule still fires |
+| `aLackOfCpuThatIsLongOverRefusesNoDashboard` | **Weaker, though unchanged:** it delayed only the gateway, which no longer counts. It now starves the nodes too |
+| `workersThatShareARegion…` | As strict, by reading. It checks the same answers, and exactly two or four workers |
