@@ -300,3 +300,17 @@ Markers take 4 KiB for each directory's path until a reboot, however often a nod
 | `whileLiveWritesAreRefusedForCpuLongDashboardsAreToo` | Its checks are the same, but **the rule is narrower.** With the gateway's loop 150 ms late, all 40 long panels were answered while the nodes' loops were up to 5 ms late. From 9 ms on, 3 to 5 were. In [the collapse](collapse.md) the gateway's loop was the narrowest place, so that run must show whether the rule still fires |
 | `aLackOfCpuThatIsLongOverRefusesNoDashboard` | **Weaker, though unchanged:** it delayed only the gateway, which no longer counts. It now starves the nodes too |
 | `workersThatShareARegion…` | As strict, by reading. It checks the same answers, and exactly two or four workers |
+
+## Gateways' numbers and HTTP
+
+| Changed test | Verdict |
+| --- | --- |
+| `KnownLabelsTest.threadsThatFightOverABucket…`, deleted with its table | **Its successor was weaker.** `NumberCacheTest` passed with no check for half-written slots, since it only rewrote slots with the same words. A new case changes a slot under both kinds of search, and fails without the check |
+| The rest of `KnownLabelsTest` | As strict. A key may now have several hashes, so it checks that no hash has two keys. The table's rests are gone, with their test |
+| `aWriteThatWaitsForOneNodeHoldsOnlyItsRows…`, with 7.5% fewer rows | As strict for its claim: it fails if cuts do not shrink. The change shows that a packed request holds more memory |
+| `PackingTest` | Stricter. Numbers now outlive a move, so the tables lose their texts too |
+| `BatchingTest` | As strict, for the new rule and the shorter nap |
+| `aFullBudgetMakesRoom…`, `BodyBudgetTest` | As strict. A body that comes in two reads still evicts the slow one |
+
+On real processes, each series had values that named it, and all were read back. No row was lost or filed under another series through new tables, moves, splits, purges, failovers, old and empty directories, or a store outage.
+The same held beside 0.8.0's gateways and storage nodes, in either order and after going back. Gateways that kept their numbers through a forced recovery misfiled nothing, though other keys had taken those numbers.
