@@ -314,3 +314,26 @@ Markers take 4 KiB for each directory's path until a reboot, however often a nod
 
 On real processes, each series had values that named it, and all were read back. No row was lost or filed under another series through new tables, moves, splits, purges, failovers, old and empty directories, or a store outage.
 The same held beside 0.8.0's gateways and storage nodes, in either order and after going back. Gateways that kept their numbers through a forced recovery misfiled nothing, though other keys had taken those numbers.
+
+## The buffer's columns and wide scans
+
+No wrong answer was found. Two runs on real processes made 7,750 comparisons of instant and range queries, cached and not, with a model and with 0.8.0.
+They had 700 devices with late points, corrections, all types, pairs and revisions, across flushes, moves, a delete, a purge, a split and a kill. The second added spellings, stale markers and followers.
+
+`RacingReadsTest` reads snapshots on other threads while the writer makes blocks, with extreme times, 2,600 streams, 400 fields and long strings. It passed 120 seeds, and fails if a tail that a reader has is reused.
+
+Two shapes take more of the buffer than in 0.8.0, and so flush sooner. One full-precision float widens its block's whole column to eight bytes, and each schema has a group of its own.
+
+| MiB charged | 0.8.0 | Now |
+| --- | --- | --- |
+| 20,000 rows of 500 small integers, one in fifty a full-precision float | 25 | 84 |
+| 50,000 schemas with a row each | 12 | 20 |
+| 2M rows of one series, of the same values | 35 | 25 |
+
+| Changed test | Verdict |
+| --- | --- |
+| `RowLogTest`, deleted | Its class is gone. `WriteBufferTest` still has the longest row |
+| `LargeEntryTest`, 3 MiB for 2 | As strict. Its 4,000 schemas take 1.9 MiB for 1.3, the same share of the budget. With 2 MiB a full buffer defers entries, as it should |
+| `LastWritesTest`, `RevisionsModelTest` | As strict: a renamed method, and helpers that moved |
+| `Panels` | Stricter. The twin now takes the ordinary scan |
+| `LostEntryTest`, whose manifests fail until the takeover | As strict. A checkpointed entry is not lost, and the test still fails if large definitions are not copied |
