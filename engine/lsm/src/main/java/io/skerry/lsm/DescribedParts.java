@@ -28,7 +28,7 @@ record DescribedParts(OpenVolumes opener, Volume volume, List<Part> parts) {
   private static final int LABELS_BYTES = 32 << 10;
 
   /** A rule's range mostly spans no more. */
-  private static final int OPEN_FILES_MAX = 3;
+  private static final int OPEN_FILES_MAX = 8;
 
   /**
    * What a volume makes of a scan.

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WideScan {
   /** Each file's list of series takes room in the cache, which old files would not repay. */
-  private static final int SOURCES_MAX = 6;
+  private static final int SOURCES_MAX = 16;
 
   /** Longer ranges cost what their points do, and should go through files in their order. */
   private static final long RANGE_NANOS_MAX = TimeUnit.MINUTES.toNanos(30);
