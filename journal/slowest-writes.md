@@ -4,7 +4,7 @@
 
 A shuffled write waits for the slowest of 150 nodes. Its p99 was about 500 ms, against an aim of 100.
 
-A temporary build noted when each frame, batch and receipt was sent and read, and followed the last part of each sampled write through them. Beside that lay every JVM's log of safepoints.
+A temporary build (7d1f05e9 has its patch) noted when each frame, batch and receipt was sent and read, and followed the last part of each sampled write through them. Beside that lay every JVM's log of safepoints.
 
 ## A collection waited for a scan that had no core
 

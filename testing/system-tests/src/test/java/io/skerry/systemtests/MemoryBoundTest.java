@@ -26,7 +26,7 @@ class MemoryBoundTest {
   private static final long OUTSIDE_HEAP_MIB = 768;
   private static final String CLUSTER =
       Scale.pick("--small --regions 8", "--regions 80")
-          + " --storage 1 --controllers 1 --partition-by grid,zone --topic-budget 3GiB"
+          + " --storage 1 --controllers 1 --topic-budget 3GiB"
           + " --spill "
           + BUFFER_MIB / 8
           + "MiB --write-buffer "
@@ -38,9 +38,10 @@ class MemoryBoundTest {
 
   @Test
   void withTheStoreDown() throws Exception {
-    try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER)) {
+    try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER + " --partition-by site")) {
       NodeProcess storage = cluster.nodes("storage").getFirst();
-      // Even, or one region would reach its own limit of 40% while the others are spilled.
+      // Even over all regions, or one region would reach its own limit of 40% while the others are
+      // spilled.
       Bench bench =
           cluster.bench(
               Scale.pick("--series 50k --rate 800k", "--series 5M --rate 2M")
@@ -74,7 +75,7 @@ class MemoryBoundTest {
 
   @Test
   void withAFloodOfNewSeries() throws Exception {
-    try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER)) {
+    try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER + " --partition-by grid,zone")) {
       NodeProcess storage = cluster.nodes("storage").getFirst();
       String series = Scale.pick("600k", "100M");
       Bench bench =
