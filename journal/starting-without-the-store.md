@@ -50,6 +50,8 @@ A controller needs the snapshot of its state, which is in the store. A standby t
 ## What went wrong
 
 - **The first 42 seeds proved less than they seemed to.** The simulated store has no `cluster/spec`, so no deferred start ever completed, and all but two seeds passed with those nodes set aside. The scenario now fails if one is left.
+- **A start without the store could reuse a generation.** We had argued that a forced recovery replaces every process that would let such a start in, so that the stream cannot have gone back. But a start after the recovery meets the new processes before it has reserved its block. If the store left just then, the next start took a generation from the old block, and 5 of 26 acknowledged points were dropped as repeats.
+  `LastStart` now has the gateway's generation, and the controller goes on in a block only if its stream has got that far. `forced_recovery_reuses_generation` has the case.
 - **The controller took such nodes' regions away when the store came back.** Their probes still failed while the others' passed. Probes now pass the gate, so an hour's backlog stays where it is.
 
 ## Results

@@ -293,8 +293,8 @@ final class ActiveController implements ControllerNode.Duty {
         node.storeless = storeless;
         node.saturation.onStatus(saturated, around.ticks().now());
       }
-      case NodeStatus.Gateway(boolean needsIdentity, boolean unstored) when needsIdentity ->
-          identities.give(node, process, unstored, () -> acknowledge(node, process));
+      case NodeStatus.Gateway(boolean needsIdentity, long resumed) when needsIdentity ->
+          identities.give(node, process, resumed, () -> acknowledge(node, process));
       case NodeStatus.Gateway _, NodeStatus.None _ -> {}
     }
     process.orders.forgetBlanksThrough(process.cursor.received());

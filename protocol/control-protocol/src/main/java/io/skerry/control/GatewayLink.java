@@ -134,7 +134,7 @@ public final class GatewayLink extends ControlLink {
 
   @Override
   protected NodeStatus status() {
-    return new NodeStatus.Gateway(identity == null, context.peers().isUnstored());
+    return new NodeStatus.Gateway(identity == null, context.peers().resumedGeneration());
   }
 
   @Override
@@ -146,6 +146,7 @@ public final class GatewayLink extends ControlLink {
   protected void acknowledged(ControlMessage.Ack ack) {
     if (identity == null && ack.identity().isPresent()) {
       identity = ack.identity().get();
+      context.peers().onGeneration(ack.identity().get().generation());
       onIdentity.accept(ack.identity().get());
     }
   }

@@ -83,6 +83,8 @@ public final class IdentityCheck {
 
   private final Set<Incarnation> refused = new HashSet<>();
   private boolean unstored;
+  private long generation;
+  private long resumedGeneration;
   private boolean checkingSelf;
   private long version;
 
@@ -132,6 +134,7 @@ public final class IdentityCheck {
   /** Goes on from what an earlier process knew, as one that the store has yet to record. */
   void resume(LastStart last) {
     unstored = true;
+    resumedGeneration = last.generation();
     last.hubs().forEach(this::learn);
     last.vouchers().forEach(this::onConnected);
   }
@@ -139,6 +142,20 @@ public final class IdentityCheck {
   /** Whether this process began without the store, and is still without it. */
   public boolean isUnstored() {
     return unstored;
+  }
+
+  /** While it {@link #isUnstored}, that of its {@link LastStart}; else 0. */
+  public long resumedGeneration() {
+    return unstored ? resumedGeneration : 0;
+  }
+
+  /** Notes a gateway's generation, for its {@link LastStart}. */
+  public void onGeneration(long given) {
+    generation = given;
+  }
+
+  long generation() {
+    return generation;
   }
 
   void onStored() {

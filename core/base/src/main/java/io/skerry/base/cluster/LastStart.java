@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param store the value of {@code --store}
  * @param incarnation the latest that the store is known to hold
+ * @param generation the one that a gateway was given in that start; else 0
  * @param newestLevel the newest that its release could read
  * @param hubs the controllers and log nodes
  * @param vouchers those of them that it had been connected to
@@ -31,6 +32,7 @@ public record LastStart(
     String store,
     ClusterSpec cluster,
     Incarnation incarnation,
+    long generation,
     int level,
     int newestLevel,
     List<Incarnation> hubs,
@@ -109,6 +111,7 @@ public record LastStart(
               store,
               context.cluster(),
               peers.self(),
+              peers.generation(),
               context.formats().level(),
               Levels.OF_THIS_RELEASE.newest(),
               peers.hubs(),

@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
  * generations are also reserved in the object store, which never goes back.
  *
  * <p>A start through the store reserves a whole block of them. A start without it takes the next in
- * its slot's block. It is let in only by processes that met the one before it, and a forced
- * recovery replaces them all, so it never follows a stream that has gone back.
+ * its slot's block, but only if the stream has the generation of its last stored start. Otherwise
+ * the stream may have gone back since that block was reserved.
  */
 public final class Identities {
   private static final Logger LOG = LoggerFactory.getLogger(Identities.class);
@@ -49,7 +49,7 @@ public final class Identities {
   }
 
   /** Calls back once the process has a durable identity. After a failure, it must ask again. */
-  public void give(Member gateway, Member.Incarnation process, boolean unstored, Runnable onGiven) {
+  public void give(Member gateway, Member.Incarnation process, long resumed, Runnable onGiven) {
     if (process.identifying) {
       return;
     }
@@ -68,7 +68,7 @@ public final class Identities {
           }
         };
     int block = context.formats().has(Feature.START_WITHOUT_STORE) ? BLOCK : 1;
-    if (unstored && (record.generation() + 1) % block != 0) {
+    if (resumed > 0 && record.generation() >= resumed && (record.generation() + 1) % block != 0) {
       commit.accept(record.generation() + 1);
       return;
     }

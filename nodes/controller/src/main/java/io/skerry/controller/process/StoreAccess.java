@@ -106,7 +106,7 @@ public final class StoreAccess {
     return Optional.of(
         new Problem(
             false,
-            "Deletes and changes of settings fail, and a gateway that starts takes no writes.",
+            "Deletes and changes of settings fail, and a new gateway takes no writes.",
             "The active controller, %s, cannot use the object store: %s.".formatted(self, fault),
             "Mend the store, or the controller's network or credentials. A standby that can use the"
                 + " store takes over by itself."));

@@ -76,8 +76,10 @@ public sealed interface NodeStatus {
       implements NodeStatus {}
 
   /**
-   * Whether a gateway still lacks its {@link GatewayIdentity}, and has started without the store.
+   * Whether a gateway still lacks its {@link GatewayIdentity}.
+   *
+   * @param resumed if it has started without the store, its last stored start's generation; else 0
    */
   @Tag(4)
-  record Gateway(boolean needsIdentity, boolean unstored) implements NodeStatus {}
+  record Gateway(boolean needsIdentity, long resumed) implements NodeStatus {}
 }

@@ -189,6 +189,27 @@ final class StoreOutageTest {
     }
   }
 
+  /** A forced recovery may have come before that start, and the old block may be used further. */
+  @Test
+  void aGatewayWhoseLastStartGotNoGenerationWaitsForTheStore() {
+    start(0, 0, 1 << 20);
+    SimHost g1 = world.host("g1");
+    world.store().failPuts(key -> key.startsWith("generations/"));
+    g1.kill();
+    cluster.start(g1);
+    world.runFor(ofSeconds(3));
+    world.store().setErrorChance(1);
+    g1.kill();
+    cluster.start(g1);
+    assertThat(g1.lastStart()).isPresent();
+    assertThat(world.runUntil(ofSeconds(10), () -> cluster.ready(g1))).isFalse();
+
+    world.store().failPuts(_ -> false);
+    world.store().setErrorChance(0);
+    cluster.awaitReady(PATIENCE);
+    clients.writeEveryRegion(PATIENCE);
+  }
+
   @Test
   void aDirectoryFromBeforeTheLatestStartIsNotLetIn() {
     start(0, 0, 1 << 20);
