@@ -337,3 +337,26 @@ Two shapes take more of the buffer than in 0.8.0, and so flush sooner. One full-
 | `LastWritesTest`, `RevisionsModelTest` | As strict: a renamed method, and helpers that moved |
 | `Panels` | Stricter. The twin now takes the ordinary scan |
 | `LostEntryTest`, whose manifests fail until the takeover | As strict. A checkpointed entry is not lost, and the test still fails if large definitions are not copied |
+
+## Faults while the store is away
+
+Each ran once on real processes with MinIO, on a machine with several times as much load as cores.
+
+| Tried | Result |
+| --- | --- |
+| A gateway restarts in an outage, the log is forced back, and a second outage interrupts its next start | **5 of 26 acknowledged points were lost,** since a generation was used twice. [Fixed](starting-without-the-store.md#what-went-wrong) |
+| A gateway and a storage node miss a delete, a split and a new `max_future`, and start twice in one outage, while the other storage nodes die | No write was refused and no answer was wrong. One region could not be read for two spells, as its only live node had no copy of its manifest. The store recorded one start for each node |
+| A purge after that | No node's directory and no object had the erased label. The purge was not watched to its end, as it waits 15 minutes for the killed nodes' uploads |
+| `store-outage` for 90 s on three nodes, with `HANG=1` and `FOLLOWERS=0` | No write was refused, and no answer was wrong. Reads of the dead node's regions failed, as documented, but only after up to 27 s. Nothing had spilled |
+| New storage nodes in a cluster of 0.8.0 | A death in an outage refuses writes, as in 0.8.0. Every point was there afterwards |
+| `--spill 16MiB` under a steady load | `status` named the slowed regions and the files that wait. The gauge said 78 s as the store left and 56 s ten seconds later, when writes had 63 and 53 s left |
+
+Sixteen new seeds of `FAULTS_IN_OUTAGE` passed.
+
+| Changed test | Verdict |
+| --- | --- |
+| `MassFailoverTest` | Follows the design. Writes now stop only for a lost manifest, and a superseded gateway is still refused in both orders. Its check that logging closes nothing gave way to one of the buffer, but the writes must still be acknowledged |
+| `UnopenedRegionsTest` | As strict. It drops claims, since a missing manifest no longer keeps a region from writes |
+| `FailoverTest` | As strict: exact generations, now in blocks |
+| `StartingNodesTest` | Stricter. The old case stays, beside one with known peers |
+| The planted `heir-waits-for-store`, `copy-accepted` | Both are caught. The removed `claim-before-manifest` is now the design |
