@@ -360,3 +360,43 @@ Sixteen new seeds of `FAULTS_IN_OUTAGE` passed.
 | `FailoverTest` | As strict: exact generations, now in blocks |
 | `StartingNodesTest` | Stricter. The old case stays, beside one with known peers |
 | The planted `heir-waits-for-store`, `copy-accepted` | Both are caught. The removed `claim-before-manifest` is now the design |
+
+## Revisions, lookbacks and exported bills
+
+Each ran once on real processes, against a calculation of its own.
+
+| Tried | Result |
+| --- | --- |
+| 134 rounds of writes that change revision, route and replica on kept connections to two gateways, with flushes, moves, splits, kills and deletes | 4.3M values, all right: exports, `consumption` across a change of the clocks, two overlapping lookbacks, streamed CSV and `extra_filters`, with `max_revision` and without. So was `unflushed --export` |
+| Half a year with three revisions and pairs, through volumes, a split, a delete, rollups and `restore --match` | Right |
+| A rollup between two requests of a restore | **A correction was lost.** [Fixed for revisions, and open for pairs](bugs/rollup_during_restore_misses_revision.md) |
+| `--max-age` for two of three named tokens, on seven routes, with a revision and without | Right. OTLP gives 200 and a count if some points were stored, and otherwise 400 |
+| October's bills for 2M meters of four readings, a tenth revised, on the defaults of `up` | All right, as CSV, Parquet and JSON, at `max_revision=0`, and through 36 moves and splits |
+
+That export took 19.9 s at first and then 3.6 to 7.9 s, or 11 s with the moves, on eleven shared cores at a load of 140 to 170. The gateway's resident memory went from 706 to 751 MiB over all runs. VictoriaMetrics was not timed.
+
+| Changed test, judged by reading | Verdict |
+| --- | --- |
+| `MemoryBoundTest.withTheStoreDown` | As strict. Its bounds are the same, and now apply to a moment at which the node holds writes back, which is what they claim |
+| `ProblemsTest` | It follows the design: the node names its slowed regions. Its checks are the same |
+| `BillingPageTest`, `BillsModelTest` | Stricter. They keep `delta`, and add `consumption`, a register that wraps and a correction. The former rounding would have taken NaN for 0 |
+| `plain_bill_misses_changed_meter` | It follows the manual's new command, and no longer passes on a 422 |
+| `RevisionsModelTest` | Its wait now ends when no revision is raw, and no longer needs unrevised regions to be rolled up. The last refusal proves a bucket, so it is as strict for revisions |
+| `RevisionsTest` | Stricter, with known series. It lost `revision=1&revision=2`, which the general rule on two values refuses, as a real gateway did |
+| `LastWritesTest` | The same cases from other draws, and long ones too |
+
+## `MemoryBoundTest` in an outage
+
+It wants 60% of the buffer in use when writes are refused, and twice saw 59.9% and 58.7%. The first guess was a flush between the refusal and the scrape, so both figures now come from one scrape. That was not the cause.
+A trace showed one region slowed for 23 s while the node stood at 57%. The test's zones gave its "even" load to three of the eight regions. Once the others' files had spilled, one most likely reached its own limit of 40%, as designed.
+The test now divides the same load by site, so that all eight share it. Its bounds are the same. Only the first change has had an independent check.
+
+## Failures that came once
+
+Each came on a machine whose load was six times its cores, and the test was left as it is.
+
+| Test | What happened |
+| --- | --- |
+| `LateWritesTest` | A plain write got 503 just after the crowd of large requests. It now prints the answer |
+| `influx_erasure_misses_backed_up_fields` | The expired field was still stored after 90 s. The script usually takes 20 |
+| `RunbookTest`, of another history | The log's members had changed since the disks were copied |
