@@ -170,7 +170,8 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Patches in place of Rice codes, and steps in blocks](patches.md)
 - [What the day's reads cost](fresh-reads.md)
 - [How a burst of reads held up writes](read-bursts.md)
-- [Wide scans of recent data](wide-scans.md)
+- [Wide scans of recent data](wide-scans.md) (superseded in part)
+- [A write buffer in columns, and scans by key numbers](buffer-in-columns.md)
 - [Joins, and queries that do not fit](joins.md)
 - [Local days and calendar months](calendar-steps.md)
 - [Bills that are right or refused](bills.md)

@@ -1,5 +1,7 @@
 # Wide scans of recent data
 
+Buffers and these scans have since been [rebuilt](buffer-in-columns.md).
+
 ## The problem
 
 In [the national day](national-day.md), reads of the whole fleet took 26 of 42 cores: 18M series a second, at 1.3 to 2 µs each. Four fifths of those series are read for one latest value.

@@ -1,6 +1,6 @@
 # The write buffer: rows in arrival order, not chunks by series
 
-Keys and their label index have since left the buffer: see [the table of series](table-of-series.md).
+Rows now lie [in columns](buffer-in-columns.md). Keys and their label index have since left the buffer: see [the table of series](table-of-series.md).
 
 ## The problem
 
