@@ -400,3 +400,7 @@ Each came on a machine whose load was six times its cores, and the test was left
 | `LateWritesTest` | A plain write got 503 just after the crowd of large requests. It now prints the answer |
 | `influx_erasure_misses_backed_up_fields` | The expired field was still stored after 90 s. The script usually takes 20 |
 | `RunbookTest`, of another history | The log's members had changed since the disks were copied |
+
+## `SoakTest`
+
+It demands that a merge has run. The buffer in columns holds about 1.6 times the points, so its twelve rounds left five files a region, and one run in two merged nothing. It now has eighteen rounds, with the same bounds.

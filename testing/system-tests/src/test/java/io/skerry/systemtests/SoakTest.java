@@ -32,7 +32,7 @@ class SoakTest {
       Scale.pick(
           "--series 2k --rate 100k --batch 100 --duration 1s",
           "--series 300k --rate 500k --duration 3m");
-  private static final int ROUNDS = Scale.pick(12, 15);
+  private static final int ROUNDS = Scale.pick(18, 15);
 
   private record Sample(
       double p99Millis,
