@@ -404,3 +404,8 @@ Each came on a machine whose load was six times its cores, and the test was left
 ## `SoakTest`
 
 It demands that a merge has run. The buffer in columns holds about 1.6 times the points, so its twelve rounds left five files a region, and one run in two merged nothing. It now has eighteen rounds, with the same bounds.
+
+## The crowded log disks
+
+Their filler aimed to leave 15/8 of a reserve free. It could no longer get there, since a log node now holds 9/16 of one for its restart. The filler now takes that much less, so the free room is as it was.
+A node that restarts gives that room up, which may let writes in. The `crowded` scenarios that kill a log node have not been run since.

@@ -26,6 +26,9 @@ final class FullDiskScenarios {
   /** The cluster's {@code --disk-reserve}. Admission stops below twice as much. */
   static final long RESERVE_BYTES = 4 << 20;
 
+  /** What a log node holds for its restart, which no other program can take. */
+  private static final long RESTART_ROOM_BYTES = RESERVE_BYTES * 9 / 16;
+
   /** One closed region refuses a whole request, and would hide another that is wrongly open. */
   private static final String SINGLE_LINES = "--series 2k --even --batch 1 --connections 96";
 
@@ -204,7 +207,7 @@ final class FullDiskScenarios {
 
   /** Takes room as fast as the log gives it up, and always leaves more than the reserve. */
   private boolean crowdFurther() {
-    long goal = SmallDisks.SIZE_BYTES - RESERVE_BYTES * 15 / 8;
+    long goal = SmallDisks.SIZE_BYTES - RESTART_ROOM_BYTES - RESERVE_BYTES * 15 / 8;
     for (NodeProcess node : logs) {
       long spare = disks.freeBytes(node) - RESERVE_BYTES * 3 / 2;
       disks.fill(node, Math.min(spare, goal - disks.filledBytes(node)));
