@@ -21,8 +21,10 @@ import java.util.stream.IntStream;
 public final class PrometheusMetrics implements Metrics {
   public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
+  /** They are closest where writes' waits lie. */
   private static final double[] BUCKET_SECONDS = {
-    0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30
+    0.0005, 0.001, 0.0025, 0.005, 0.01, 0.015, 0.025, 0.035, 0.05, 0.07, 0.1, 0.15, 0.25, 0.5, 1,
+    2.5, 5, 10, 30
   };
 
   private final PrometheusRegistry registry = new PrometheusRegistry();

@@ -3,6 +3,7 @@ package io.skerry.gateway;
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.control.RegionTree;
+import io.skerry.control.timing.Phases;
 import io.skerry.rows.RoutedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +34,9 @@ final class Cut {
 
   /** Whether it is one of a write's {@link WritePieces}. */
   final boolean isPiece;
+
+  /** Set as it is first sent. */
+  Phases.@Nullable Spread spread;
 
   /** A write is cleared once it ends, so that a stuck part keeps only its own writes alive. */
   private final @Nullable Write[] writes;
@@ -90,6 +94,10 @@ final class Cut {
   /** Whether the part is neither acknowledged nor abandoned. */
   boolean isOpen(int part) {
     return bytes[part] != CLOSED;
+  }
+
+  int openParts() {
+    return openParts;
   }
 
   boolean isDone() {

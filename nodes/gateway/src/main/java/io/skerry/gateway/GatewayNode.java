@@ -111,7 +111,7 @@ public final class GatewayNode implements Node {
             (write, why) -> end(write, new WriteResult.Refused(why)));
     ticks = new TickTimer(loop, settings.coalesce(), this::tick);
     channel = context.network().open(WriteMessage.PROTOCOL, new Replies());
-    context.network().open(Receipts.PROTOCOL, (_, receipts) -> onReceipts(receipts));
+    context.network().open(Receipts.PROTOCOL, this::onReceipts);
     log = new LogClient(context);
     commits = new WitnessFile(context, log);
     unconfirmedRoutes = new UnconfirmedRoutes(loop, routes(), this::probe);
@@ -202,6 +202,7 @@ public final class GatewayNode implements Node {
   /** Writes rows whose deadlines count from an earlier moment. */
   public void write(PackedRows rows, long arrivedNanos, WriteListener listener) {
     Write write = new Write(writesBegun++, rows, listener, arrivedNanos, loop.wallMillis());
+    write.phaseNanos = loop.nowNanos();
     writesOpen++;
     if (rows.runs() == 0 || superseded) {
       WriteResult result = superseded ? new WriteResult.Refused(SUPERSEDED) : STORED;
@@ -277,12 +278,17 @@ public final class GatewayNode implements Node {
     Sender current = sender;
     List<Write> admitted = admission.admit(nowNanos, current != null && !superseded);
     if (current != null && !admitted.isEmpty()) {
-      int rows = admitted.stream().mapToInt(write -> write.openRows).sum();
+      int rows = 0;
+      for (Write write : admitted) {
+        rows += write.openRows;
+        meters.admitted(write, nowNanos);
+      }
       int parts =
           cutter.cut(
               admitted,
               nowNanos,
               (cut, staged) -> current.retransmitter.send(cut, staged, ticks.timing()));
+      meters.cut(loop.nowNanos() - nowNanos, ticks.leavingNanos() - nowNanos);
       int nodesReached = destinations.reachedSince(nowNanos - FAN_OUT_WINDOW_NANOS);
       ticks.ticked(nowNanos, writesOpen, nodesReached, parts, rows);
       if (rows >= Admission.FULL_TICK_ROWS && admission.waitingWrites() > 0) {
@@ -336,6 +342,7 @@ public final class GatewayNode implements Node {
     Invariant.check(write.openRows == 0, "a sent write ends with its last row");
     admission.release(write, loop.nowNanos());
     if (write.doubt == null) {
+      meters.acknowledged(write, loop.nowNanos());
       commits.whenWritten(() -> end(write, STORED));
     } else {
       end(write, new WriteResult.InDoubt(write.doubt));
@@ -432,20 +439,20 @@ public final class GatewayNode implements Node {
     numbers.doubt(region);
     Peer leader = destinations.route(region, Objects.requireNonNull(routes().leader(region)));
     if (sender != null) {
-      sender.retransmitter.resendSoon(region);
+      sender.retransmitter.onMove(region);
       sender.frames.probeSoon(leader);
     }
     reportReadiness();
     retryWaiting();
   }
 
-  private void onReceipts(Receipts receipts) {
+  private void onReceipts(Address from, Receipts receipts) {
     Sender current = sender;
     if (current != null
         && receipts.recipient()
             == WriteMessage.recipientId(current.identity.slot(), current.identity.generation())) {
       commits.witness(receipts.points());
-      current.retransmitter.acknowledge(receipts.parts());
+      current.retransmitter.acknowledge(from, receipts.parts());
       retryWaiting();
     }
   }
@@ -467,7 +474,7 @@ public final class GatewayNode implements Node {
       destinations.forEachRegionOf(peer, retransmitter::pause);
     }
     commits.witness(reply.points());
-    retransmitter.acknowledge(reply.done());
+    retransmitter.acknowledge(from, reply.done());
     learnNumbers(from, reply.numbers());
     reply.notices().forEach(notice -> onNotice(from, notice, retransmitter));
     // After the notices, since this room no longer closes the regions that they send elsewhere.

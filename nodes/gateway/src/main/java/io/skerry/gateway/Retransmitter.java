@@ -4,10 +4,12 @@ import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.control.RegionTree;
+import io.skerry.control.timing.Phases;
 import io.skerry.control.timing.WaitMeter;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.write.WriteMessage;
@@ -51,6 +53,11 @@ final class Retransmitter {
 
     /** The last sweep that asked its leader about its parts. */
     long inquirySweep;
+
+    /** The newest cut of which it sent a part again, and whether that was for a move. */
+    long resentCut;
+
+    boolean resentForMove;
   }
 
   private final Loop loop;
@@ -63,6 +70,7 @@ final class Retransmitter {
   private final ClusterSpec cluster;
   private final Consumer<Write> onEnd;
   private final Metrics.Counter resends;
+  private final Phases phases;
   private final ReceiptRecords receipts = new ReceiptRecords();
 
   private final int[] warmRegions = new int[2048];
@@ -94,6 +102,7 @@ final class Retransmitter {
   private boolean pollsHeldBack;
   private final BitSet waiting = new BitSet();
   private final BitSet due = new BitSet();
+  private final BitSet moved = new BitSet();
   private long sweeps;
   private long sweptNanos;
 
@@ -123,6 +132,7 @@ final class Retransmitter {
     this.waits = waits;
     cluster = context.cluster();
     this.onEnd = onEnd;
+    phases = new Phases(context.metrics(), "cut");
     restUntilNanos = loop.nowNanos();
     sweptNanos = loop.nowNanos();
     resize(destinations.regions());
@@ -135,6 +145,7 @@ final class Retransmitter {
   /** Sends a new cut. */
   void send(Cut cut, StagedRuns staged, TickTimer.Timing timing) {
     Invariant.check(cuts.put(cut.number, cut) == null, "a cut is new when it is first sent");
+    cut.spread = phases.begin(cut.nanos, cut.parts());
     for (int part = 0; part < cut.parts(); part++) {
       int region = cut.region(part);
       if (openParts[region]++ == 0) {
@@ -201,7 +212,7 @@ final class Retransmitter {
   }
 
   /** Takes {@link ReceiptRecords}, from the log or from a storage node. */
-  void acknowledge(Slice records) {
+  void acknowledge(Address from, Slice records) {
     long nowNanos = loop.nowNanos();
     Cut cut = null;
     Peer timed = null;
@@ -224,8 +235,24 @@ final class Retransmitter {
         close(cut, part, null);
         if (cut.isDone()) {
           cuts.remove(cut.number);
+          noteLast(cut, receipts.region(), from, nowNanos);
+        } else {
+          Objects.requireNonNull(cut.spread).onOpen(cut.openParts(), nowNanos);
         }
       }
+    }
+  }
+
+  private void noteLast(Cut cut, int region, Address from, long nowNanos) {
+    Phases.Spread spread = Objects.requireNonNull(cut.spread);
+    Delay delay = delays[region];
+    Address leader = leaderOf(region).address;
+    if (delay != null && delay.resentCut >= cut.number) {
+      spread.onLast(nowNanos, delay.resentForMove ? "move" : "resend");
+    } else if (from.equals(leader)) {
+      spread.onLast(nowNanos, "reply", leader);
+    } else {
+      spread.onLast(nowNanos, "receipt", leader, from);
     }
   }
 
@@ -325,6 +352,12 @@ final class Retransmitter {
       }
       waiting.set(region);
     }
+  }
+
+  /** Sends to the region's new leader. */
+  void onMove(int region) {
+    moved.set(region, openParts[region] > 0);
+    resendSoon(region);
   }
 
   /** Sends again at the end of this turn, so that many regions share their frames. */
@@ -452,6 +485,7 @@ final class Retransmitter {
             region -> {
               newestCuts[region] = 0;
               delayOf(region, nowNanos).resentNanos = nowNanos;
+              delayOf(region, nowNanos).resentForMove = moved.get(region);
               frames.doubtNumbers(region);
             });
     resends.add(regions.cardinality());
@@ -459,11 +493,13 @@ final class Retransmitter {
       for (int part = 0; part < cut.parts(); part++) {
         int region = cut.region(part);
         if (regions.get(region) && !paused.get(region) && cut.isOpen(part)) {
+          delayOf(region, nowNanos).resentCut = cut.number;
           addToFrame(cut, part);
         }
       }
       frames.resend(cut);
     }
+    moved.andNot(regions);
     regions.clear();
     long endNanos = loop.nowNanos();
     restUntilNanos = endNanos + Math.min(MAX_REST_NANOS, 2 * (endNanos - nowNanos));

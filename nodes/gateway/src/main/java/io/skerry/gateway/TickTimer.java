@@ -142,6 +142,12 @@ final class TickTimer {
     return !aligned ? Timing.AT_ONCE : manyNodes ? Timing.WAVE : Timing.ALIGNED;
   }
 
+  /** When the frames that the tick under way has packed begin to leave. */
+  long leavingNanos() {
+    long nowNanos = loop.nowNanos();
+    return timing() == Timing.WAVE && dueNanos - nowNanos > 0 ? dueNanos : nowNanos;
+  }
+
   /** How many base periods this gateway's own traffic calls for. */
   int wantedPeriods() {
     return wantedPeriods;

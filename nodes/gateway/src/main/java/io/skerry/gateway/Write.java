@@ -27,6 +27,9 @@ final class Write {
   final WriteListener listener;
   final long arrivedNanos;
 
+  /** When its present phase began. */
+  long phaseNanos;
+
   /** See {@link Freshness}. */
   final boolean backFill;
 

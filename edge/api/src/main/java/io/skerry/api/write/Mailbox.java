@@ -1,6 +1,9 @@
 package io.skerry.api.write;
 
+import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
+import io.skerry.base.env.Metrics;
+import io.skerry.control.timing.Phases;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.PackedRows;
 import io.skerry.gateway.Saturation;
@@ -13,7 +16,7 @@ import java.util.List;
 
 /** Hands writes from the HTTP threads to the gateway's loop, waking it once a tick. */
 final class Mailbox {
-  record Letter(PackedRows rows, long arrivedNanos, Sender listener) {}
+  record Letter(PackedRows rows, long arrivedNanos, long parsedNanos, Sender listener) {}
 
   private static final Duration SATURATION_POLL = Duration.ofMillis(5);
 
@@ -21,13 +24,15 @@ final class Mailbox {
   private final GatewayNode gateway;
   private final Limiter limiter;
   private final Handover handover;
+  private final Metrics.Durations tickWaits;
   private List<Letter> letters = new ArrayList<>();
   private boolean watching;
   private volatile long nextTickNanos = System.nanoTime();
 
-  Mailbox(Loop loop, GatewayNode gateway, Limiter limiter, Handover handover) {
+  Mailbox(NodeContext context, GatewayNode gateway, Limiter limiter, Handover handover) {
     this.limiter = limiter;
-    this.loop = loop;
+    loop = context.loop();
+    tickWaits = Phases.of(context.metrics(), "write", "tick");
     this.gateway = gateway;
     this.handover = handover;
   }
@@ -64,7 +69,10 @@ final class Mailbox {
 
   private void deliver() {
     nextTickNanos = gateway.nextTickNanos();
-    takeAll().forEach(letter -> limiter.write(letter.rows, letter.arrivedNanos, letter.listener));
+    for (Letter letter : takeAll()) {
+      tickWaits.recordNanos(System.nanoTime() - letter.parsedNanos);
+      limiter.write(letter.rows, letter.arrivedNanos, letter.listener);
+    }
     if (!watching) {
       watching = true;
       // The answer is known once the tick has admitted what it can.

@@ -13,8 +13,10 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.format.Feature;
 import io.skerry.control.GatewayLink;
+import io.skerry.control.timing.Phases;
 import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.gateway.GatewayNode;
+import io.skerry.gateway.PackedRows;
 import io.skerry.gateway.Packer;
 import io.skerry.gateway.limits.LeftOut;
 import io.skerry.gateway.limits.Limit;
@@ -85,6 +87,8 @@ public final class WriteApi {
   private final Outcomes outcomes;
   private final Metrics.Counter rejectedLines;
   private final Metrics.Counter rejectedBodies;
+  private final Metrics.Durations queueing;
+  private final Metrics.Durations parsing;
   private volatile ClusterSettings settings;
   private volatile String replicaLabel = "";
   private volatile OtlpSettings otlp;
@@ -98,7 +102,7 @@ public final class WriteApi {
     link = gateway.controlLink();
     formats = context.formats();
     Handover handover = new Handover(gateway.settings().memoryBytes() / 4);
-    mailbox = new Mailbox(context.loop(), gateway, limiter, handover);
+    mailbox = new Mailbox(context, gateway, limiter, handover);
     expiry = new ClusterExpiry(gateway.controlLink());
     repeatingRowsBytes = Limits.repeatingRowsBytes(nominalBufferBytes);
     knownKeys = gateway.knownKeys();
@@ -112,6 +116,8 @@ public final class WriteApi {
             new LeaseWait(link.lease())::until);
     Metrics metrics = context.metrics();
     outcomes = new Outcomes(metrics);
+    queueing = Phases.of(metrics, "write", "queue");
+    parsing = Phases.of(metrics, "write", "parse");
     rejectedLines =
         metrics.counter("skerry_gateway_bad_lines_total", "Lines and series left out as bad data");
     rejectedBodies =
@@ -345,6 +351,7 @@ public final class WriteApi {
     }
 
     private void post(WriteParser parser, Slice body) {
+      long beganNanos = System.nanoTime();
       WriteParameters parameters = new WriteParameters(exchange);
       boolean acceptsPartial = parameters.acceptsPartial();
       String takenOff = replicaLabel;
@@ -366,7 +373,11 @@ public final class WriteApi {
         throw new HttpException(
             400, "nothing was stored, as accept_partial is false: " + answer.causes());
       }
-      mailbox.post(new Mailbox.Letter(packers.get().pack(parsed.rows()), arrivedNanos, answer));
+      PackedRows rows = packers.get().pack(parsed.rows());
+      long parsedNanos = System.nanoTime();
+      queueing.recordNanos(beganNanos - exchange.readNanos());
+      parsing.recordNanos(parsedNanos - beganNanos);
+      mailbox.post(new Mailbox.Letter(rows, arrivedNanos, parsedNanos, answer));
     }
 
     /**

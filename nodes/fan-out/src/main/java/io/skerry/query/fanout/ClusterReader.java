@@ -6,6 +6,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.control.RouteTable;
+import io.skerry.control.timing.Phases;
 import io.skerry.logclient.Log;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.query.ReadSettings;
@@ -29,6 +30,13 @@ import java.util.function.LongSupplier;
 public final class ClusterReader {
   static final Duration TICK = Duration.ofMillis(250);
 
+  /** How long reads wait until they ask their nodes, and then for those. */
+  record Timing(Metrics.Durations turn, Phases nodes) {
+    Timing(Metrics metrics, String subject) {
+      this(Phases.of(metrics, subject, "turn"), new Phases(metrics, subject));
+    }
+  }
+
   final Loop loop;
   final RouteTable routes;
   final ReadSettings settings;
@@ -38,6 +46,11 @@ public final class ClusterReader {
   final Admission admission;
   final Confirmations confirmations;
   final SummaryCopies summaries;
+
+  // Of reads that ask one node, several, and most regions. Streams are not timed.
+  final Timing narrowReads;
+  final Timing wideReads;
+  final Timing fleetReads;
 
   /** How many the cluster had before any split. */
   final int formattedRegions;
@@ -63,6 +76,9 @@ public final class ClusterReader {
     admission = new Admission(context);
     confirmations = new Confirmations(context, routes, log);
     summaries = new SummaryCopies(context, confirmations, settings.memoryBytes() / 4);
+    narrowReads = new Timing(context.metrics(), "narrow_read");
+    wideReads = new Timing(context.metrics(), "wide_read");
+    fleetReads = new Timing(context.metrics(), "fleet_read");
     formattedRegions = context.cluster().regions();
     this.routes = routes;
     this.settings = settings;

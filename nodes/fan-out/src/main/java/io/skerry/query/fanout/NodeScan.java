@@ -36,8 +36,8 @@ final class NodeScan {
 
   private static final Duration FOLLOWERS_STORE_PATIENCE = Duration.ofSeconds(3);
 
+  final Address node;
   private final Read read;
-  private final Address node;
   private final ReadMessage.Open open;
 
   /** The regions that this scan still owes. */

@@ -3,6 +3,7 @@ package io.skerry.query.fanout;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
 import io.skerry.control.RegionTree;
+import io.skerry.control.timing.Phases;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.ReadSettings;
@@ -91,6 +92,8 @@ public final class Read {
   /** How many of its scans are on nodes that are short of CPU, or were when they ended. */
   private int delayedScans;
 
+  private final long arrivedNanos;
+  private Phases.@Nullable Spread spread;
   private int nodesAsked;
   private int starts = 1;
   private int nodesSeen = 1;
@@ -103,6 +106,7 @@ public final class Read {
     this.request = request;
     this.budget = budget;
     this.listener = listener;
+    arrivedNanos = reader.loop.nowNanos();
     places = new Places(reader, request, () -> listener.onWorking(true, 0), this::fail);
   }
 
@@ -235,11 +239,31 @@ public final class Read {
       Map<Address, IntStream.Builder> byNode = route(regions);
       if (!over) {
         nodesAsked = Math.max(nodesAsked, byNode.size());
+        beginTiming(byNode.size());
         byNode.forEach(
             (node, ids) -> scans.add(new NodeScan(this, node, ids.build().toArray(), turn)));
       }
     }
     dispatch(turn);
+  }
+
+  private void beginTiming(int nodes) {
+    if (spread == null && nodes > 0) {
+      boolean fleet = wanted.length > reader.formattedRegions / 2;
+      var timing = fleet ? reader.fleetReads : nodes > 1 ? reader.wideReads : reader.narrowReads;
+      long nowNanos = reader.loop.nowNanos();
+      timing.turn().recordNanos(nowNanos - arrivedNanos);
+      spread = timing.nodes().begin(nowNanos, nodes);
+    }
+  }
+
+  private void time(Phases.Spread spread, Address ended) {
+    int open = scans.size() + resting + (rested.isEmpty() ? 0 : 1);
+    if (open > 0) {
+      spread.onOpen(open, reader.loop.nowNanos());
+    } else {
+      spread.onLast(reader.loop.nowNanos(), troubles.isEmpty() ? "node" : "retry", ended);
+    }
   }
 
   private void makeReady(int[] regions) {
@@ -340,6 +364,9 @@ public final class Read {
 
   void onScanEnd(NodeScan scan) {
     scans.remove(scan);
+    if (spread != null && !over) {
+      time(spread, scan.node);
+    }
     dispatch(null);
   }
 
