@@ -44,6 +44,11 @@ def read(urls):
     return counts
 
 
+def node_names(url):
+    nodes = json.load(urllib.request.urlopen(url + "/admin/nodes", timeout=30))
+    return {node["address"]: node["id"] for node in nodes}
+
+
 class Histogram:
     def __init__(self):
         self.buckets, self.sum, self.count = {}, 0, 0

@@ -74,6 +74,26 @@ class GatewayNodeTest {
   }
 
   @Test
+  void theMetricsSayWhyACutsLastPartWasLast() {
+    rig.nodes.getLast().nanosPerMessage = ofMillis(30).toNanos();
+    rig.await(rig.write(0, 1, 2, 4));
+    rig.move(0, 1);
+    rig.await(rig.write(0));
+
+    var metrics = rig.host.metrics();
+    for (String cause : List.of("reply", "move")) {
+      assertThat(metrics.value("skerry_gateway_tail_seconds", "of", "cut", "cause", cause)).isOne();
+    }
+    String slow = rig.address(1).toString();
+    assertThat(metrics.value("skerry_gateway_last_total", "node", slow, "of", "cut")).isOne();
+    assertThat(metrics.sum("skerry_gateway_last_total")).isOne();
+    for (String phase : List.of("half", "most", "all")) {
+      assertThat(metrics.value("skerry_gateway_phase_seconds", "phase", phase, "of", "cut"))
+          .isEqualTo(2);
+    }
+  }
+
+  @Test
   void aSlowNodeThatKeepsAnsweringGetsNothingTwice() {
     rig.nodes.getFirst().nanosPerMessage = ofMillis(100).toNanos();
     List<Sent> all = new ArrayList<>();

@@ -5,7 +5,10 @@ import io.skerry.base.env.Metrics;
 
 /** Where the time of one kind of a gateway's work goes. {@code tools/bench/phases.py} prints it. */
 public final class Phases {
-  /** Times work that is spread over nodes: until half, 90% and all of its pieces have ended. */
+  /**
+   * Times work that is spread over nodes: until half, 90% and all of its pieces have ended. Of
+   * under ten pieces, all but one count as 90%.
+   */
   public final class Spread {
     private final long beganNanos;
     private final int pieces;
@@ -24,7 +27,7 @@ public final class Phases {
         halfEnded = true;
         half.recordNanos(nowNanos - beganNanos);
       }
-      if (!mostEnded && open <= pieces / 10) {
+      if (!mostEnded && open <= Math.max(pieces / 10, Math.min(1, pieces / 2))) {
         mostEnded = true;
         mostEndedNanos = nowNanos;
         most.recordNanos(nowNanos - beganNanos);
