@@ -202,3 +202,12 @@ What still misses its aim:
 - **A write took 2.3 s and a rule 6.2 s as the killed gateway came back.** Its death had cost 0.4 and 1.0 s. Gateways spent 0.9 cores on compiling just then, and two storage machines lost 2.0 and 1.5 cores to their hosts. One try cannot tell which was the cause.
 
 In the gateways' faults, the silent machine and the one without power had the active controller, and so had the zone.
+
+## The fifth run
+
+Since the fourth, the day has become [untidy](a-true-day.md), the read and write paths have been rewritten, and flushes [wait on the disk](spilled-files.md) while the store is away. One machine of 32 cores holds half of this load, on a loopback, so it cannot answer these:
+
+1. Do log leaders that are gathered on few nodes hold up on real links?
+2. What sets the waits through a fault, when each heir has a large node's backlog?
+3. Do writes and rules outlast ten minutes without the store at this rate, and writes a machine that is lost in them?
+4. Where does the time go, and what gives first when the load is raised?
