@@ -177,7 +177,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Bills that are right or refused](bills.md)
 - [A lookback for each selector](lookbacks.md)
 - [Exports of a query's result](exported-queries.md)
-- [Copies that would flatten rollups](flattened-rollups.md)
+- [Copies of rollups: carried whole, or refused](flattened-rollups.md)
 - [Queries that list a whole fleet](long-variables.md)
 - [A storage node that wakes from a suspension](woken-storage-nodes.md)
 

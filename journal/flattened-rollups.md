@@ -1,20 +1,20 @@
-# Copies that would flatten rollups
+# Copies of rollups
 
 ## The problem
 
 An export shows a bucket as its last point. The manual's way to change the partition labels is an export to a new cluster, and after hourly rollups that turned a day's 14,400 Wh into 240, and its peak of 270 V into 230.
 The export warned in one line and succeeded. `restore --match` into another cluster did the same.
 
-## The design
+## Refusing to flatten
 
-Both are refused unless they have `--rollups last`. The option takes a word, so that a later form can carry rollups whole.
+A copy that cannot carry buckets is refused unless it has `--rollups last`.
 
 | How an export finds out | Verdict |
 | --- | --- |
 | From the rules alone, as the warning did | It costs nothing, but refuses every export without a `start` once any rule exists, even in a cluster's first week |
 | The storage node fails at the first bucket | Exact, but the answer has begun by then, so the client sees only a broken connection. Nodes of 0.8.0 would not do it, and the outcome would depend on when compaction ran |
 | A listing of the series at rolled-up times | Listings are only near their range, and rules differ by series |
-| **A first read of the times that the rules cover,** which stops at the first point past its series' raw period | Built, as `FlattenedRollups` |
+| **A first read of the times that the rules cover,** which stops at the first point past its series' raw period | Built, as `ExportedRollups` |
 
 The first three were argued. The read happens only if the rules and the range overlap, and before any output. It reads as a delete's count does, so it also finds a bucket that a short range lies inside, where the export would have been empty.
 Its cost is that old points of selected series under no rule are read twice.
@@ -23,3 +23,20 @@ A restore can be exact, since a backup does not change. It scans the backup's ro
 At first that scan left out selectors with a matcher on the replica label, as if those could meet no bucket. But `{replica!="b"}` takes in every series without the label, and an independent test restored 114 last points that way with no error.
 
 Remote read and `x[1h]` still show last points, with a warning. They draw graphs, and make no copy.
+
+## Carrying them whole
+
+`restore --match` already sent each bucket as one text. Storage nodes now give an exact export the same texts, so the stream between nodes has no new entry, and both commands open rolled-up times through `RolledUpTarget`, under [a hold](bugs/rollup_during_restore_misses_revision.md).
+Points that are past their raw period and not yet rolled up go raw, with their copies and revisions. Only this design was built.
+
+| Question | Choice | Other way, and why not |
+| --- | --- | --- |
+| A bucket cannot be joined with other points. How does an import know that there are none? | The export's first line has its selectors and range, and the import checks those as a restore does | Asking for each series would find the import's own earlier lines. Requiring an empty cluster would forbid a copy in pieces |
+| When is that line written? | Only if the first read finds a rolled-up point, where the export got 422 before | By the rules alone, every reader of JSON lines would meet it from the day that a rule is set |
+| The receiver has no rule | Refused before anything is written | Its settings would not know of the buckets, so a later write there would be acknowledged and hidden. Taking the rule from the file would close all back-fill in a cluster for one meter's import |
+| The range cuts a bucket | Refused, with the bucket's edge | Widening it would put that bucket into two neighbouring exports, and the second import would be refused |
+
+Two faults turned up in reading. A new cluster's rule is in its grace for a day, and a longer period within that day would have opened the imported times to writes, since compaction could not have run. An import's hold therefore records them as rolled up.
+And the restore's endpoint silently took a bucket's last point where the rules expected none. It now refuses that line, unless it was told `--rollups last`.
+
+`CopiedRollupsModelTest` fills a simulated cluster with pairs, a skewed counter, revisions and deletes, and imports its export in a shuffled order into one with another partition label. Both move, split and crash. Fourteen queries must answer the same, estimates included, and sums must equal a model's.

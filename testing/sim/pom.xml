@@ -46,6 +46,11 @@
       <groupId>io.skerry</groupId>
       <artifactId>skerry-ingest</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.skerry</groupId>
+      <artifactId>skerry-api</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

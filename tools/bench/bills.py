@@ -1,76 +1,103 @@
-"""Times a month's bills on this release and the last, in turn, and checks every one.
+"""Times October's bills for a fleet of meters beside VictoriaMetrics, in turn, and checks every one.
 
-    SKERRY_PREVIOUS_BIN=... testing/known-bugs/scripts/run tools/bench/bills.py [METERS]
+    testing/known-bugs/scripts/run tools/bench/bills.py [METERS]
+
+It needs victoria-metrics on the PATH. Berlin's clocks change on 25 October, so the month has 745 hours.
 """
-import datetime, json, os, random, sys, time, zoneinfo
-from lib import Cluster, bg, q, req, until
+import csv, datetime, functools, json, math, os, random, subprocess, sys, time, zoneinfo
+from lib import DATA, Cluster, bg, q, req, spawn, until
 
-METERS = int(sys.argv[1]) if len(sys.argv) > 1 else 30_000
-DAY = 86_400_000
+METERS = int(sys.argv[1]) if len(sys.argv) > 1 else 2_000_000
+DAY, KINDS, PEER, BATCH = 86_400_000, 1009, 9600, 2000
 berlin = lambda *date: int(datetime.datetime(*date, tzinfo=zoneinfo.ZoneInfo('Europe/Berlin')).timestamp() * 1000)
 start, end = berlin(2026, 10, 1), berlin(2026, 11, 1)
-times = range(berlin(2025, 9, 1) - 840_000, end + DAY, DAY // 4)
-shape = dict(n=(3, 2, 1, 1), regions=8, init=['--partition-by', 'site'], small=False)
-old, new = Cluster('old', 9400, bin=os.environ['SKERRY_PREVIOUS_BIN'], **shape), Cluster('new', 9600, **shape)
-random.seed(1)
-silent_days = [random.choice([3, 20, 200]) if meter % 100 == 0 else 10_000 if meter % 100 == 1 else 0 for meter in range(METERS)]
-register = lambda meter, index: 48_000 + (2 + meter % 7) * index + index * meter % 2
+loads = [start - 25 * DAY, start + 10 * DAY, start + 21 * DAY, end + DAY]
 
 
-def sent(meter, indexes):
-    days = silent_days[meter]
-    return [index for index in indexes if not start - days * DAY < times[index] < start + DAY] if days else indexes
+def readings_of(kind):
+    """Most report four times a day, and 1% every 15 minutes. 1% are silent for 20 days before the month, and 1% are new in it."""
+    own = random.Random(kind)
+    interval = 900_000 if kind % 100 == 0 else DAY // 4
+    since = start + 3 * DAY if kind % 100 == 1 else start - (22 if kind % 100 == 2 else 2) * DAY
+    wh, mean, readings = own.randrange(50_000_000), own.lognormvariate(9, .6) * interval / DAY, []
+    for at in range(since + own.randrange(interval // 1000) * 1000, loads[-1], interval):
+        wh += int(own.expovariate(1 / mean))
+        if own.random() > .01 and not (kind % 100 == 2 and start - 20 * DAY < at < start + DAY):
+            readings.append((at, wh / 1000))
+    return readings
 
 
-def line(meter, indexes):
-    labels = dict(__name__='meter_kwh', meter=f'm{meter}', site=f's{meter // 50}')
-    return json.dumps(dict(metric=labels, values=[register(meter, index) for index in indexes], timestamps=[times[index] for index in indexes]))
+def bill_of(readings):
+    before = [kwh for at, kwh in readings if at <= start]
+    return [kwh for at, kwh in readings if at <= end][-1] - before[-1] if before else math.nan
 
 
-def load(month):
-    for first in range(0, METERS, 2000):
-        readings = {meter: sent(meter, month) for meter in range(first, min(METERS, first + 2000))}
-        body = '\n'.join(line(meter, indexes) for meter, indexes in readings.items() if indexes)
-        for call in [bg(until, lambda c=c: c.post('/api/v1/import', body)[0] == 204, 120) for c in (old, new)]:
+readings = [readings_of(kind) for kind in range(KINDS)]
+right = list(map(bill_of, readings))
+site = lambda meter: int(METERS / 50 * (meter / METERS) ** 1.6)
+
+
+def load(since, before):
+    parts = [[each for each in kind if since <= each[0] < before] for kind in readings]
+    tails = [json.dumps(dict(values=[kwh for _, kwh in part], timestamps=[at for at, _ in part]), separators=',:')[1:] for part in parts]
+    for first in range(0, METERS, BATCH):
+        body = '\n'.join(f'{{"metric":{{"__name__":"meter_kwh","meter":"m{meter}","site":"s{site(meter)}"}},{tails[meter % KINDS]}'
+                         for meter in range(first, min(METERS, first + BATCH)))
+        for call in [bg(until, lambda port=port: req(port, 'POST', '/api/v1/import', body)[0] == 204, 300) for port in (c.http('g1'), PEER)]:
             call.join()
             assert call.result
-    for c in old, new:
-        c.post('/admin/flush', timeout=120)
+    assert c.post('/admin/flush', timeout=300)[0] == 200
 
 
-def bill(meter):
-    indexes = [index for index in sent(meter, range(len(times))) if times[index] <= end]
-    before = [index for index in indexes if times[index] <= start]
-    return register(meter, indexes[-1]) - register(meter, before[-1] if before else indexes[0])
+def cpu_seconds(processes):
+    return sum(time.clock_gettime(~each.pid << 3 | 2) for each in processes)
 
 
-def cpu_seconds(c):
-    ticks = (open(f'/proc/{c.p[id].pid}/stat').read().rsplit(')')[1].split()[11:13] for id in ('s1', 's2', 'g1'))
-    return sum(int(user) + int(system) for user, system in ticks) / 100
+def resident_mib(process):
+    return next(int(line.split()[1]) for line in open(f'/proc/{process.pid}/status') if line.startswith('VmHWM')) >> 10
 
 
-def ask(c, query, lookback):
-    cpu, began = cpu_seconds(c), time.monotonic()
-    parameters = q(query=query, start=end // 1000, end=end // 1000, step='1mo', timezone='Europe/Berlin', lookback_delta=lookback, nocache=1)
-    status, text = req(c.http('g1'), 'GET', '/api/v1/export?' + parameters, timeout=130)
-    took = time.monotonic() - began, cpu_seconds(c) - cpu
-    assert status == 200, text
-    bills = {row['metric']['meter']: row['values'][0] for row in map(json.loads, text.splitlines())}
-    return *took, sum(bills.get(meter) != kwh for meter, kwh in right.items())
+def is_idle():
+    began = cpu_seconds([peer, *c.p.values()])
+    time.sleep(5)
+    return cpu_seconds([peer, *c.p.values()]) - began < 1
 
 
-for first in range(0, len(times), 124):
-    load(range(first, min(len(times), first + 124)))
-right = {f'm{meter}': bill(meter) for meter in range(METERS)}
-time.sleep(40)  # for compaction
-reading = lambda which, pick, window: f'sum by (meter) ({which}_over_time(meter_kwh{window}) and {pick} by (meter) (1, ts_of_{which}_over_time(meter_kwh{window})))'
-recipes = {
-    'delta': (new, 'delta(meter_kwh[step()] anchored)', None),
-    'by meter': (new, f"{reading('last', 'topk', '[step()]')} - ({reading('last', 'topk', '[100y] offset step()')} or {reading('first', 'bottomk', '[step()]')})", None),
-    'last release, default': (old, 'increase(meter_kwh[step()] anchored)', None),
-    'last release, 400d': (old, 'increase(meter_kwh[step()] anchored)', '400d'),
+def is_wrong(bill, kwh):
+    return bill is None or not (math.isnan(bill) if math.isnan(kwh) else abs(bill - kwh) < 1e-6)
+
+
+def ask(processes, url, parse):
+    """Seconds, CPU-seconds, wrong bills, and the bills that a new meter got in place of NaN."""
+    cpu, began = cpu_seconds(processes), time.monotonic()
+    subprocess.run(['curl', '-sSf', '--noproxy', '*', '-o', DATA + '/bills', url], check=True)
+    took = time.monotonic() - began, cpu_seconds(processes) - cpu
+    with open(DATA + '/bills') as file:
+        rows = parse(file)
+    bills = {int(meter[1:]): float(kwh) for meter, kwh in rows}
+    assert len(bills) == len(rows)
+    wrong = [math.isnan(right[meter % KINDS]) for meter in range(METERS) if is_wrong(bills.get(meter), right[meter % KINDS])]
+    return *took, wrong.count(False), wrong.count(True)
+
+
+c = Cluster(n=(3, 2, 1, 1), regions=16, init=['--partition-by', 'site'], small=False)
+peer = spawn(['victoria-metrics', f'-storageDataPath={DATA}/peer', f'-httpListenAddr=127.0.0.1:{PEER}', '-retentionPeriod=100y', '-memory.allowedBytes=3GiB',
+              '-search.maxUniqueTimeseries=10000000', '-search.maxQueryDuration=10m'], DATA + '/peer.log')
+for since, before in zip(loads, loads[1:]):
+    load(since, before)
+req(PEER, 'GET', '/internal/force_flush')
+req(PEER, 'GET', '/internal/force_merge')
+until(is_idle, 300)
+print(f'{sum(len(readings[meter % KINDS]) for meter in range(METERS)):,} readings; the gateway has peaked at {resident_mib(c.p["g1"])} MiB')
+export = q(query='consumption(meter_kwh[step()])', start='2026-11-01', end='2026-11-01', step='1mo', timezone='Europe/Berlin', format='csv', label_columns='true', nocache=1)
+instant = q(query=f'delta(meter_kwh[{(end - start) // 1000}s])', time=end // 1000, nocache=1)
+sides = {
+    'Skerry': functools.partial(ask, c.p.values(), f'{c.url()}/api/v1/export?{export}',
+                                lambda file: [(row['meter'], row['value']) for row in csv.DictReader(file)]),
+    'VictoriaMetrics': functools.partial(ask, [peer], f'http://127.0.0.1:{PEER}/api/v1/query?{instant}',
+                                         lambda file: [(row['metric']['meter'], row['value'][1]) for row in json.load(file)['data']['result']]),
 }
-rounds = [{name: ask(*recipe) for name, recipe in recipes.items()} for _ in range(9)][4:]  # the first warm it up
-for name in recipes:
-    seconds, cpu, wrong = zip(*(each[name] for each in rounds))
-    print(f'{name}: {min(seconds):.2f}-{max(seconds):.2f} s, {min(cpu):.2f}-{max(cpu):.2f} CPU-s, {max(wrong)} wrong')
+for run in range(int(os.getenv('RUNS', 4))):
+    for name, side in sides.items():
+        print('{}, run {}: {:.1f} s, {:.1f} CPU-s, {:,} wrong, {:,} guessed for new meters'.format(name, run + 1, *side()))
+print('peak resident MiB:', {**{id: resident_mib(c.p[id]) for id in ('g1', 's1', 's2')}, 'peer': resident_mib(peer)})

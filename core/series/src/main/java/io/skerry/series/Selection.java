@@ -65,7 +65,8 @@ public record Selection(
     MINIMA,
     MAXIMA,
     /**
-     * It copies a backup, and gets each piece of rollups that a delete would take, for all readers.
+     * It copies what is stored, and gets each piece of rollups that a delete would take, for all
+     * readers.
      */
     RESTORE;
 

@@ -3,7 +3,6 @@ package io.skerry.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.lsm.FileStore;
@@ -40,7 +39,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -49,7 +47,6 @@ class BackupScanTest implements BackupScan.Sink {
   private final Rig rig = new Rig(1, 1);
   private final SimStore source = rig.world.store();
   private final List<String> restored = new ArrayList<>();
-  private final List<String> revisions = new ArrayList<>();
   private int points;
 
   @BeforeEach
@@ -173,32 +170,6 @@ class BackupScanTest implements BackupScan.Sink {
     assertThat(restored).containsExactly("kwh");
   }
 
-  @Test
-  void whereTheReceiverRollsUpRevisionsComeAsTheyShow() throws IOException {
-    writePairs();
-    var batch = new BatchBuilder();
-    for (String site : List.of("s1", "s2")) {
-      Slice key = Keys.encode(Map.of("site", site));
-      Schema kw = Schema.of("kw");
-      batch.row(kw, key, 1, 10.0).row(kw, key, 2, 20.0).row(kw, key, 6, 60.0);
-      batch.row(kw, RevisionMarks.after(key, 2), 2, 22.0);
-      Slice first = RevisionMarks.after(key, 1);
-      batch.row(kw, first, 2, 21.0).row(kw, first, 3, 31.0).row(kw, first, 6, 61.0);
-    }
-    store(batch);
-    BackupScan scan = backUp();
-    scan.foldRevisions(_ -> 6);
-    scan.run(
-        List.of(Selection.of(Matcher.metric("kw"))), Cutoffs.NONE, Workforce.SERIAL, () -> this);
-    List<String> ofEachSite =
-        List.of("10.0 in 0", "22.0 in 0", "31.0 in 0", "60.0 in 0", "61.0 in 1");
-    assertThat(revisions)
-        .containsExactlyInAnyOrderElementsOf(
-            Stream.of(ofEachSite, ofEachSite, List.of("1.0 in 0", "1.0 in 0"))
-                .flatMap(List::stream)
-                .toList());
-  }
-
   private void writePairs() {
     BatchBuilder batch = new BatchBuilder();
     for (String replica : List.of("a", "b")) {
@@ -226,10 +197,6 @@ class BackupScanTest implements BackupScan.Sink {
         ReplicaMarks.seriesLength(key.bytes(), key.offset(), key.length()) < key.length();
     restored.add((marked ? "a copy of " : "") + key.metric());
     points += part.size();
-    for (int at = 0; at < part.size(); at++) {
-      revisions.add(
-          part.number(at) + " in " + RevisionMarks.of(key.bytes(), key.offset(), key.length()));
-    }
   }
 
   @Override

@@ -5,19 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Programs;
+import io.skerry.testkit.Installed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.time.LocalDate;
+import java.time.OffsetDateTime;
 import java.time.YearMonth;
 import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,13 +30,15 @@ class BillingPageTest {
   private static final LocalDate NEW_YEAR = LocalDate.parse("2026-01-01");
   private static final int WRAP = 48_700;
   private static final Pattern COMMANDS = Pattern.compile("(?s)```sh\n(.*?)```");
-  private static final Pattern ROW =
-      Pattern.compile("\"\"meter\"\":\"\"(\\w+).*,(\\d+),([-.\\dNa]+),");
+
+  /** What the meter "hourly" uses in some local hours of each day. */
+  private static final Map<Integer, Integer> BY_HOUR = Map.of(16, 1, 17, 1, 18, 2, 19, 3, 20, 3);
 
   @TempDir Path dir;
 
   @Test
   void everyRecipeGivesWhatTheRegistersRoseBy() throws Exception {
+    Installed.require("duckdb");
     try (LocalCluster cluster =
         LocalCluster.start(
             dir.resolve("cluster"), "--small --storage 1 --regions 4 --partition-by site")) {
@@ -54,7 +59,8 @@ class BillingPageTest {
 
       Map<String, Double> expected = new TreeMap<>();
       for (int month = 1; month <= 12; month++) {
-        for (String meter : new String[] {"steady", "estimated", "silent", "moved", "wrapped"}) {
+        for (String meter :
+            List.of("steady", "estimated", "silent", "moved", "wrapped", "hourly")) {
           expected.put(meter + " " + month, 10.0 * YearMonth.of(2026, month).lengthOfMonth());
         }
       }
@@ -91,7 +97,43 @@ class BillingPageTest {
           .satisfiesExactly(
               plain -> assertThat(plain).contains("48151").doesNotContain("revision"),
               revised -> assertThat(revised).contains("48140", "\"revision\":1"));
+      checkGaps();
+      checkTariffs();
     }
+  }
+
+  private void checkGaps() throws IOException {
+    List<Map<String, String>> gaps = table("gaps.csv");
+    // One falls silent after 20 March. The other's series at its old site ends with 28 June.
+    for (var lastDay : Map.of("silent", 79, "moved", 179).entrySet()) {
+      assertThat(gaps)
+          .filteredOn(row -> lastDay.getKey().equals(row.get("meter")))
+          .extracting(row -> OffsetDateTime.parse(row.get("timestamp")).toLocalDate())
+          .startsWith(NEW_YEAR.plusDays(lastDay.getValue() + 1))
+          .hasSizeBetween(29, 30);
+    }
+    assertThat(gaps).extracting(row -> row.get("meter")).containsOnly("silent", "moved");
+  }
+
+  private void checkTariffs() throws IOException {
+    Map<String, Double> peak = new TreeMap<>();
+    Map<String, Double> byTariff = new TreeMap<>();
+    List<String> prices = new ArrayList<>();
+    for (int month = 1; month <= 12; month++) {
+      int days = YearMonth.of(2026, month).lengthOfMonth();
+      String tariff = month < 7 ? "basic" : "night";
+      peak.put("hourly " + month, 6.0 * days);
+      byTariff.put("night " + month, 10.0 * days);
+      byTariff.merge(tariff + " " + month, 10.0 * days, Double::sum);
+      prices.add("hourly,2026-%02d,night,%s".formatted(month, 36 * days / 10.0));
+      prices.add("steady,2026-%02d,%s,%s".formatted(month, tariff, 3.0 * days));
+    }
+    assertThat(rows("peak.csv", 0)).isEqualTo(peak);
+    assertThat(rows("by-tariff.csv", 0)).isEqualTo(byTariff);
+    assertThat(Files.readAllLines(dir.resolve("prices.csv")))
+        .containsAll(prices)
+        .contains("estimated,2026-01,,93.0", "wrapped,2026-03,,nan")
+        .hasSameSizeAs(Files.readAllLines(dir.resolve("run-1.csv")));
   }
 
   private static String readings() {
@@ -108,16 +150,40 @@ class BillingPageTest {
       lines.append(
           day > 179 && day < 184 ? "" : line.formatted("moved", day < 184 ? "s4" : "s5", kwh));
     }
+    ZonedDateTime hour = NEW_YEAR.atStartOfDay(BERLIN).minusHours(1);
+    for (int kwh = 0; hour.getYear() < 2027; hour = hour.plusHours(1)) {
+      kwh += BY_HOUR.getOrDefault(hour.getHour(), 0);
+      lines.append(
+          "meter,meter=hourly,site=s6 kwh=%d %d000000000\n"
+              .formatted(kwh, hour.plusHours(1).toEpochSecond()));
+    }
     return lines.toString();
   }
 
-  /** By meter and by the month that lies so many before the one that a row ends. */
+  /** By meter or tariff, and by the month that lies so many before the one that a row ends. */
   private Map<String, Double> rows(String file, int monthsBack) throws IOException {
     Map<String, Double> rows = new TreeMap<>();
-    for (Matcher row = ROW.matcher(Files.readString(dir.resolve(file))); row.find(); ) {
-      var end = Instant.ofEpochMilli(Long.parseLong(row.group(2))).atZone(BERLIN);
-      String key = row.group(1) + " " + end.minusMonths(1 + monthsBack).getMonthValue();
-      rows.merge(key, Double.valueOf(row.group(3)), Double::sum);
+    for (Map<String, String> row : table(file)) {
+      int month =
+          OffsetDateTime.parse(row.get("timestamp")).minusMonths(1 + monthsBack).getMonthValue();
+      String name = row.get("meter");
+      String key = (name == null || name.isEmpty() ? row.get("tariff") : name) + " " + month;
+      rows.merge(key, Double.valueOf(row.get("value")), Double::sum);
+    }
+    return rows;
+  }
+
+  /** No cell has a comma or a quote. */
+  private List<Map<String, String>> table(String file) throws IOException {
+    List<String> lines = Files.readString(dir.resolve(file)).replace("\"", "").lines().toList();
+    String[] names = lines.getFirst().split(",", -1);
+    List<Map<String, String>> rows = new ArrayList<>();
+    for (String line : lines.subList(1, lines.size())) {
+      String[] cells = line.split(",", -1);
+      rows.add(
+          IntStream.range(0, names.length)
+              .boxed()
+              .collect(Collectors.toMap(at -> names[at], at -> cells[at])));
     }
     return rows;
   }

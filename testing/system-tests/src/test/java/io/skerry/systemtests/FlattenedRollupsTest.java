@@ -9,6 +9,7 @@ import io.skerry.systemtests.harness.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,7 @@ class FlattenedRollupsTest {
   @TempDir Path dir;
 
   @Test
-  void exportsAndRestoresAreRefusedBeforeTheyGiveAnything() throws Exception {
+  void copiesAreWholeOrRefusedBeforeTheyGiveAnything() throws Exception {
     try (LocalCluster cluster = LocalCluster.start(dir.resolve("old"), SMALL);
         LocalCluster other = LocalCluster.start(dir.resolve("new"), SMALL)) {
       for (LocalCluster each : List.of(cluster, other)) {
@@ -47,11 +48,12 @@ class FlattenedRollupsTest {
 
       checkExports(cluster);
       checkRestores(cluster, other);
+      checkImports(cluster, other);
     }
   }
 
   private void checkExports(LocalCluster cluster) throws Exception {
-    for (String format : List.of("json", "json&exact=true", "csv", "parquet")) {
+    for (String format : List.of("json", "csv", "parquet")) {
       assertThatThrownBy(() -> cluster.client().get("/api/v1/export?match=m_wh&format=" + format))
           .hasMessageContainingAll("422", "is rolled up at", "rollups=last");
     }
@@ -89,6 +91,49 @@ class FlattenedRollupsTest {
     assertThat(skerry(other, with(restore, "--start=" + (now - HOUR)))).contains("5,000 points");
     assertThat(skerry(other, with(restore, "--rollups=last"))).contains("5,122 points");
     assertThat(shown(other)).isEqualTo(2);
+  }
+
+  /** The other cluster has no rule yet, and the buckets' last points. */
+  private void checkImports(LocalCluster cluster, LocalCluster other) throws Exception {
+    Path file = dir.resolve("all.jsonl");
+    assertThatThrownBy(() -> export(cluster, file, "m_wh", "--start=" + (old + 600)))
+        .hasMessageContaining("begins at " + Instant.ofEpochSecond(old).plusMillis(1));
+    assertThatThrownBy(() -> export(cluster, file, "m_wh", "--end=" + (old + 600)))
+        .hasMessageContaining("the end may cut a bucket");
+    assertThatThrownBy(() -> export(cluster, file, "m_wh{replica!='a'}"))
+        .hasMessageContaining("no one replica");
+    export(cluster, file, "{id=~'new.*'}");
+    assertThat(file).as("nothing so old").content().doesNotContain("rollups");
+
+    String first = dir.resolve("first.jsonl").toString();
+    String rest = dir.resolve("rest.jsonl.gz").toString();
+    assertThat(skerry(cluster, "export", "{id!=''}", "--end=" + (old + HOUR), "-o", first))
+        .doesNotContain("last point");
+    skerry(cluster, "export", "{id!=''}", "--start=%d.001".formatted(old + HOUR), "-o", rest);
+    assertThatThrownBy(() -> skerry(other, "import", first))
+        .hasMessageContainingAll("nothing was imported", "skerry retention");
+    other.client().post("/admin/retention?period=2d&match=m_wh&rollup=1h:7y&confirm=true");
+    assertThatThrownBy(() -> skerry(other, "import", first))
+        .hasMessageContaining("delete the rest first");
+    skerry(other, "delete", "--match={id!=''}", "--yes");
+    assertThatThrownBy(() -> skerry(other, "import", first, "--extra-label=db=x"))
+        .hasMessageContaining("--extra-label");
+    assertThatThrownBy(() -> other.client().post("/api/v1/import/restore?hold=1"))
+        .hasMessageContainingAll("400", "hold");
+
+    skerry(other, "import", rest, first);
+    for (String function : List.of("sum", "count", "max", "last")) {
+      for (String metric : List.of("m_wh", "m_v")) {
+        String query =
+            "/api/v1/query?time=%d&query=%s_over_time(%s%%5B9d%%5D)"
+                .formatted(now, function, metric);
+        assertThat(other.client().get(query).at("/data/result"))
+            .isNotEmpty()
+            .containsExactlyInAnyOrderElementsOf(cluster.client().get(query).at("/data/result"));
+      }
+    }
+    assertThatThrownBy(() -> skerry(other, "import", first))
+        .hasMessageContaining("delete the rest first");
   }
 
   /** Returns the number of points. */

@@ -70,6 +70,10 @@ public enum Feature {
   /** The setting of a token's oldest time, which a gateway of 0.8.0 would not obey. */
   MAX_AGE(6),
 
+  /** A restore holds rollups off, which a storage node of 0.8.0 would not obey. */
+  ROLLUP_HOLDS(6),
+  /** An exact export has buckets. A storage node of 0.8.0 would give their last points. */
+  EXPORTED_ROLLUPS(6),
   /** A gateway or storage node restarts while the store is away, and generations come in blocks. */
   START_WITHOUT_STORE(6);
 

@@ -34,6 +34,21 @@ public record FormerRollups(List<Former> list) {
     return list.stream().map(Former::cutoffs).toList();
   }
 
+  /**
+   * Notes that buckets may come from elsewhere, at all times that are now past their raw period.
+   * Compaction waits for a grace, so a change within that would otherwise open their times again.
+   */
+  public static ClusterSettings expectingBuckets(ClusterSettings settings) {
+    Cutoffs visible = settings.get(Retention.SETTING).visible();
+    var closed = new RollupCutoffs(visible);
+    List<Former> kept = new ArrayList<>(settings.get(SETTING).list);
+    kept.removeIf(each -> closed.cover(each.cutoffs()));
+    if (closed.latestNanos() != Cutoffs.NEVER) {
+      kept.add(new Former(visible.policies(), visible.clockMillis()));
+    }
+    return settings.with(SETTING, new FormerRollups(List.copyOf(kept)));
+  }
+
   /** Follows a change of the cutoffs that compaction goes by. */
   FormerRollups after(Cutoffs old, Cutoffs next) {
     var ended = new RollupCutoffs(old);

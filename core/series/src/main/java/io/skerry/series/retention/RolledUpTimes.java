@@ -86,6 +86,7 @@ public final class RolledUpTimes {
   /** Whether a series may have a bucket of a resolution at a time. */
   public boolean mayHaveBucket(SeriesKey key, long resolutionMillis, long nanos) {
     return mayBeRolledUp(key, nanos)
+        && resolutionMillis <= resolutionAt(key, nanos)
         && LongStream.of(resolutions()).anyMatch(each -> each == resolutionMillis);
   }
 

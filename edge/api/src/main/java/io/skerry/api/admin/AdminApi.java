@@ -76,6 +76,7 @@ public final class AdminApi {
             "/admin/nodes/{id}/lost-disk", Access.ADMIN, new LostDiskApi(context)::declare),
         listing(RetentionApi.PATH, RetentionApi.SHOW),
         Route.postOrPutForm(RetentionApi.PATH, Access.ADMIN, this::changeRetention),
+        action("/admin/rollup-hold", http -> RetentionApi.hold(http, context.formats())),
         Route.get(
             LookbackApi.PATH,
             Access.ADMIN,

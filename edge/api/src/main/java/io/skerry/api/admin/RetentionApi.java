@@ -3,6 +3,8 @@ package io.skerry.api.admin;
 import io.skerry.api.read.PointCount;
 import io.skerry.api.read.ReadApi;
 import io.skerry.api.read.StoredPoints;
+import io.skerry.base.cluster.FormatLevel;
+import io.skerry.base.format.Feature;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.promql.model.QueryException;
@@ -62,6 +64,22 @@ final class RetentionApi {
     }
     return new AdminRequest.ChangeRetention(
         change, RemovalParameters.flag(exchange, "confirm"), RemovalParameters.isDryRun(exchange));
+  }
+
+  /** Only {@code skerry restore} and {@code skerry import} ask for this. */
+  static AdminRequest hold(HttpExchange exchange, FormatLevel formats) {
+    if (!formats.has(Feature.ROLLUP_HOLDS)) {
+      throw new HttpException(409, Feature.ROLLUP_HOLDS.refusal("a hold on rollups"));
+    }
+    try {
+      return new AdminRequest.HoldRollups(
+          Long.parseLong(AdminApi.required(exchange, "id", "a random number")),
+          AdminRequest.HoldRollups.Step.valueOf(
+              AdminApi.required(exchange, "step", "what to do with the hold")));
+    } catch (IllegalArgumentException _) {
+      throw new HttpException(
+          400, "id must be a whole number, and step BEGIN, BEGIN_IMPORT, RENEW or END");
+    }
   }
 
   static void answer(

@@ -73,8 +73,7 @@ final class ExportEndpoint {
       return;
     }
     parameters.refuseUnless("exact", "false");
-    Source source =
-        isQuery ? result(request, false, out) : new RawPoints(request, filters(request), out);
+    Source source = isQuery ? result(request, false, out) : rawPoints(request, out);
     LabelColumns columns = inColumns ? new LabelColumns(source.labelNames()) : null;
     if (format.equals("csv")) {
       out.setContentType(CsvRows.CONTENT_TYPE);
@@ -95,15 +94,18 @@ final class ExportEndpoint {
     Parameters parameters = request.parameters();
     parameters.refuseUnless("match[]", "");
     parameters.refuseUnless("match", "");
-    parameters.refuseUnless(FlattenedRollups.PARAMETER, "");
+    parameters.refuseUnless(ExportedRollups.PARAMETER, "");
     return new QueryExport(request, queries, wholeSeries, out);
   }
 
-  private static List<ReadTask.Filter> filters(Request request) throws IOException {
-    List<ReadTask.Filter> filters =
-        request.replicas().together(PointSelection.of(request.parameters()));
-    FlattenedRollups.refuseUnlessAskedFor(request, filters);
-    return filters;
+  private static Source rawPoints(Request request, JsonResponse out) throws IOException {
+    List<ReadTask.Filter> filters = filters(request);
+    var _ = ExportedRollups.areCarried(request, filters, false);
+    return new RawPoints(request, filters, out);
+  }
+
+  private static List<ReadTask.Filter> filters(Request request) {
+    return request.replicas().together(PointSelection.of(request.parameters()));
   }
 
   /** Series that are older than the replica label are read apart from copies, which look alike. */
@@ -112,16 +114,20 @@ final class ExportEndpoint {
     ReplicaFilters replicas = request.replicas();
     List<ReadTask.Filter> filters = filters(request);
 
-    var all = new ReadTask.StreamPoints(filters, false, false, exact);
+    var all = new ReadTask.StreamPoints(filters, false, false, exact, false);
     lines.explain(replicas.label(), false);
+    boolean withRollups = ExportedRollups.areCarried(request, filters, exact);
+    if (withRollups) {
+      ExportedRollups.announce(request, filters.getFirst(), out);
+    }
     if (!replicas.isNamedBy(filters)) {
-      stream(request, linesOf(filters, exact, request), lines, out);
+      stream(request, linesOf(filters, exact, withRollups, request), lines, out);
       return;
     }
-    var older = linesOf(replicas.whereOrdinary(true, filters), exact, request);
+    var older = linesOf(replicas.whereOrdinary(true, filters), exact, false, request);
     boolean hasOlder = SeriesStoredTwice.findsAny(replicas.ofOrdinaryLabels(filters), request);
     List<ReadTask.Filter> rest = hasOlder ? replicas.whereOrdinary(false, filters) : filters;
-    var copies = linesOf(rest, exact, request);
+    var copies = linesOf(rest, exact, false, request);
     if (exact || !hasOlder || !SeriesStoredTwice.mayBeIn(all, request)) {
       if (hasOlder) {
         stream(request, older, lines, out);
@@ -149,12 +155,14 @@ final class ExportEndpoint {
    * An import gets a line for each revision. It gets a pair's copies too, since their joined series
    * could not be judged for skew again.
    */
-  private static ReadTask linesOf(List<ReadTask.Filter> filters, boolean exact, Request request) {
+  private static ReadTask linesOf(
+      List<ReadTask.Filter> filters, boolean exact, boolean withRollups, Request request) {
     return new ReadTask.StreamPoints(
         exact ? ReplicaFilters.forImport(filters, request.knownFormatLevel()) : filters,
         false,
         false,
-        exact);
+        exact,
+        withRollups);
   }
 
   private static void streamRows(Source source, ExportRows rows) throws IOException {

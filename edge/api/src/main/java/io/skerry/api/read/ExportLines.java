@@ -16,6 +16,8 @@ import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.LabelKeys;
 import io.skerry.series.Labels;
 import io.skerry.series.Points;
+import io.skerry.series.RollupMark;
+import io.skerry.series.RollupTexts;
 import io.skerry.series.SeriesKey;
 import java.util.Arrays;
 import java.util.stream.Stream;
@@ -77,7 +79,7 @@ final class ExportLines implements SeriesStreamReader.Listener {
 
   @Override
   public void begin(SeriesKey stored) {
-    SeriesKey key = unrevised(stored);
+    SeriesKey key = seriesOrCopy(stored);
     boolean hasLabel =
         explained.length > 0
             && LabelKeys.find(key.bytes(), key.offset(), key.length(), explained)
@@ -87,7 +89,7 @@ final class ExportLines implements SeriesStreamReader.Listener {
     } else {
       begin(key, hasLabel ? explanation : exact && explained.length > 0 ? "" : null);
     }
-    stateRevision(stored);
+    stateMark(stored);
     // A renamed series' name says it. If that is edited, the points must not be renamed again.
     if (NameKeptApart.spellingOf(key.metric()).isEmpty()) {
       stateSpelling(Spelling.measurement(key.spelling(), key.metric()));
@@ -95,28 +97,38 @@ final class ExportLines implements SeriesStreamReader.Listener {
   }
 
   /**
-   * Begins a line that says whether a stored key is a replica's, or a revision's.
+   * Begins a line that says whether a stored key is a replica's, a revision's or of buckets.
    *
    * @param replicaLabel what to call its replica if it has no such label, or an empty text for any
    *     name
    */
   void beginStored(SeriesKey stored, String replicaLabel) {
-    beginCopy(unrevised(stored), replicaLabel);
-    stateRevision(stored);
+    beginCopy(seriesOrCopy(stored), replicaLabel);
+    stateMark(stored);
   }
 
-  private static SeriesKey unrevised(SeriesKey key) {
-    return RevisionMarks.of(key.bytes(), key.offset(), key.length()) == RevisionMarks.PLAIN
+  /** Without the mark of a revision, or of {@link RollupTexts}. */
+  private static SeriesKey seriesOrCopy(SeriesKey key) {
+    boolean isRevised =
+        RevisionMarks.of(key.bytes(), key.offset(), key.length()) != RevisionMarks.PLAIN;
+    int markBytes = isRevised ? RevisionMarks.BYTES : hasBuckets(key) ? RollupMark.BYTES : 0;
+    return markBytes == 0
         ? key
         : new SeriesKey()
-            .set(key.metric(), key.bytes(), key.offset(), key.length() - RevisionMarks.BYTES)
+            .set(key.metric(), key.bytes(), key.offset(), key.length() - markBytes)
             .spelled(key.spelling());
   }
 
-  private void stateRevision(SeriesKey key) {
+  private static boolean hasBuckets(SeriesKey key) {
+    return RollupMark.ends(key.bytes(), key.offset(), key.length());
+  }
+
+  private void stateMark(SeriesKey key) {
     int revision = RevisionMarks.of(key.bytes(), key.offset(), key.length());
     if (revision != RevisionMarks.PLAIN) {
       out.raw(",\"revision\":").integer(revision);
+    } else if (hasBuckets(key)) {
+      out.raw(",\"buckets\":true");
     }
   }
 

@@ -242,11 +242,15 @@ final class Parameters {
     return selectors.isEmpty() ? List.of(List.of()) : selectors;
   }
 
-  /** The selectors in a parameter, which may be named with or without brackets. */
+  /** The values of a parameter, which may be named with or without brackets. */
+  List<String> texts(String name) {
+    return Stream.concat(
+            exchange.parameters(name + "[]").stream(), exchange.parameters(name).stream())
+        .toList();
+  }
+
   private List<List<Condition>> selectors(String name) {
-    List<String> texts =
-        Stream.concat(exchange.parameters(name + "[]").stream(), exchange.parameters(name).stream())
-            .toList();
+    List<String> texts = texts(name);
     if (texts.size() > SELECTORS_MAX || Parser.isTooLong(texts)) {
       throw invalid(
           name + "[]",

@@ -281,10 +281,27 @@ final class Request implements AutoCloseable {
    * on the replica.
    */
   void stream(ReadTask task, ChunkHandler handler) throws IOException {
-    if (task instanceof ReadTask.StreamPoints && mayMeetRollups(task.filters())) {
+    if (task instanceof ReadTask.StreamPoints points
+        && !points.withRollups()
+        && mayMeetRollups(task.filters())) {
       warnInHeader.accept(rolledUp.warningForPoints());
     }
     run(requestFor(task), handler);
+  }
+
+  /** The same, but it gives no warning, and another task may follow one that was stopped. */
+  void search(ReadTask task, ChunkHandler handler) throws IOException {
+    try (QueryBudget memory = budget.newPart()) {
+      begin(requestFor(task), false, memory);
+      receive(true, handler);
+      // This comes behind all that the read has left in the queue.
+      context.loop().post(() -> events.add(new StartOver()));
+      for (Event left = nextEvent(); !(left instanceof StartOver); left = nextEvent()) {
+        if (left instanceof Failure(QueryException cause)) {
+          throw cause;
+        }
+      }
+    }
   }
 
   /** The same for a query's task, which is otherwise answered whole. */
@@ -330,9 +347,13 @@ final class Request implements AutoCloseable {
   }
 
   private void begin(ReadRequest request, boolean canStartOver) {
-    budget.reserve(request.task().length());
+    begin(request, canStartOver, budget);
+  }
+
+  private void begin(ReadRequest request, boolean canStartOver, QueryBudget memory) {
+    memory.reserve(request.task().length());
     reading = true;
-    context.loop().post(() -> read = reader.start(request, budget, listener(canStartOver)));
+    context.loop().post(() -> read = reader.start(request, memory, listener(canStartOver)));
   }
 
   /** Returns false if the read starts over. */

@@ -3,106 +3,68 @@ package io.skerry.api.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.FormatLevel;
+import io.skerry.base.format.Feature;
 import io.skerry.ingest.json.BucketRows;
 import io.skerry.rows.Values;
+import io.skerry.runtime.http.HttpException;
+import io.skerry.runtime.http.HttpExchange;
 import io.skerry.series.Bucket;
 import io.skerry.series.Points;
 import io.skerry.series.RollupMark;
+import io.skerry.series.RollupTexts;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.RolledUpTimes;
 import io.skerry.series.retention.Rollup;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** A restore sends each bucket as one text, so that no request has only a part of it. */
-public record BucketTexts(RolledUpTimes rolledUp) implements BucketRows {
+/**
+ * Makes rows of {@link RollupTexts}.
+ *
+ * @param mayFlatten whether a bucket's last point may stand for it, where writes and deletes would
+ *     not expect such a bucket
+ */
+public record BucketTexts(RolledUpTimes rolledUp, boolean mayFlatten) implements BucketRows {
   /** An import there takes buckets, and points at rolled-up times. */
   public static final String PATH = "/api/v1/import/restore";
 
-  public static String textOf(Bucket bucket) {
-    return Stream.<Object>of(
-            bucket.resolutionMillis(),
-            bucket.firstNanos(),
-            bucket.count(),
-            bucket.first(),
-            bucket.lastKind(),
-            bucket.lastBits(),
-            bucket.sum(),
-            bucket.min(),
-            bucket.max(),
-            bucket.falls(),
-            bucket.readers())
-        .map(Object::toString)
-        .collect(Collectors.joining(" "));
-  }
-
-  /** That of a bucket's note on a pair's sample, which lies so much later. */
-  public static String textOf(RollupMark notes, long laterNanos) {
-    return "%s %d %s %d"
-        .formatted(notes.column(), notes.resolutionMillis(), notes.readers(), laterNanos);
-  }
-
-  /** None if the words are no such note. */
-  private static List<Row> ofNote(String[] words, SeriesKey series, long nanos) {
-    try {
-      var mark =
-          new RollupMark(
-              Long.parseLong(words[1]),
-              RollupMark.Readers.valueOf(words[2]),
-              RollupMark.Column.valueOf(words[0]));
-      long laterNanos = Long.parseLong(words[3]);
-      return mark.column().isOfBucket() || !isResolution(mark.resolutionMillis()) || laterNanos <= 0
-          ? List.of()
-          : List.of(
-              new Row(Slice.of(mark.after(series)), nanos, encode(Points.INTEGER, laterNanos)));
-    } catch (IllegalArgumentException malformed) {
-      return List.of();
+  /** For a request to that path, which must name a hold that is in force. */
+  static BucketTexts of(HttpExchange exchange, ClusterExpiry expiry, FormatLevel formats) {
+    String hold = exchange.parameter("hold");
+    if ((hold != null || formats.has(Feature.ROLLUP_HOLDS))
+        && expiry.holds().ids().stream().noneMatch(id -> id.toString().equals(hold))) {
+      throw new HttpException(
+          400,
+          "rolled-up times take writes only while a restore or an import holds rollups off, and"
+              + " this one's hold has ended or never began");
     }
+    return new BucketTexts(expiry.rolledUp(), "last".equals(exchange.parameter("rollups")));
   }
 
   private static boolean isResolution(long millis) {
     return 0 < millis && millis <= TimeUnit.DAYS.toMillis(1);
   }
 
-  private static @Nullable Bucket parse(String[] words, long lastNanos) {
-    try {
-      return words.length < 11
-          ? null
-          : new Bucket(
-              Long.parseLong(words[0]),
-              Long.parseLong(words[1]),
-              lastNanos,
-              Long.parseLong(words[2]),
-              Double.parseDouble(words[3]),
-              Byte.parseByte(words[4]),
-              Long.parseLong(words[5]),
-              Double.parseDouble(words[6]),
-              Double.parseDouble(words[7]),
-              Double.parseDouble(words[8]),
-              Double.parseDouble(words[9]),
-              RollupMark.Readers.valueOf(words[10]));
-    } catch (IllegalArgumentException malformed) {
-      return null;
-    }
-  }
-
-  /** Where writes and deletes would not expect such a bucket, its last point stands for it. */
   @Override
-  public List<Row> of(String metric, Slice key, long nanos, Slice text) {
+  public List<Row> of(String metric, Slice key, long nanos, Slice utf8) throws Refusal {
     SeriesKey series = new SeriesKey().set(metric, key.array(), key.offset(), key.length());
-    String[] words = new String(text.toArray(), UTF_8).split(" ", 11);
-    if (words.length == 4) {
-      return ofNote(words, series, nanos);
-    }
-    Bucket bucket = parse(words, nanos);
-    if (bucket == null || !isPossible(bucket)) {
+    String text = new String(utf8.toArray(), UTF_8);
+    Bucket bucket = RollupTexts.bucketOf(text, nanos);
+    RollupTexts.Note note = bucket == null ? RollupTexts.noteOf(text) : null;
+    if (note != null && isResolution(note.mark().resolutionMillis())) {
+      Slice marked = Slice.of(note.mark().after(series));
+      return List.of(new Row(marked, nanos, encode(Points.INTEGER, note.laterNanos())));
+    } else if (bucket == null || !isPossible(bucket)) {
       return List.of();
-    }
-    if (!rolledUp.mayHaveBucket(series, bucket.resolutionMillis(), nanos)) {
+    } else if (!rolledUp.mayHaveBucket(series, bucket.resolutionMillis(), nanos)) {
+      if (bucket.count() > 1 && !mayFlatten) {
+        throw new Refusal(
+            "it has a bucket of %ds at %s, where this cluster's retention has no such rollups"
+                .formatted(bucket.resolutionMillis() / 1000, Instant.EPOCH.plusNanos(nanos)));
+      }
       return List.of(new Row(key, nanos, encode(bucket.lastKind(), bucket.lastBits())));
     }
     List<Row> rows = new ArrayList<>();

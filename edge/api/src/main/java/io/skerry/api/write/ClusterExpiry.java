@@ -15,6 +15,7 @@ import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RolledUpTimes;
 import io.skerry.series.retention.RollupCutoffs;
+import io.skerry.series.retention.RollupHolds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -122,11 +123,17 @@ final class ClusterExpiry {
   }
 
   private volatile Current current;
+  private volatile RollupHolds holds;
 
   /** Called on the loop. */
   ClusterExpiry(ControlLink link) {
     current = of(link.settings());
-    link.watchSettings(settings -> current = of(settings));
+    holds = link.settings().get(RollupHolds.SETTING);
+    link.watchSettings(
+        settings -> {
+          current = of(settings);
+          holds = settings.get(RollupHolds.SETTING);
+        });
   }
 
   /** For a token's write whose rows lose this label, or none if it is empty. */
@@ -159,6 +166,10 @@ final class ClusterExpiry {
         now.maxAgeMillis,
         token,
         takenOff);
+  }
+
+  RollupHolds holds() {
+    return holds;
   }
 
   RolledUpTimes rolledUp() {

@@ -248,7 +248,7 @@ public final class WriteApi {
               parameters.isGzip(),
               parameters.precision(Precision.NANOSECONDS),
               parameters.labels(),
-              new BucketTexts(expiry.rolledUp()));
+              BucketTexts.of(exchange, expiry, formats));
         };
     write(exchange, decoder, Style.PLAIN);
   }

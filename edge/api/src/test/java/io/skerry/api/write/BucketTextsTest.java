@@ -2,6 +2,7 @@ package io.skerry.api.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
@@ -15,14 +16,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BucketTextsTest {
   @Test
-  void aBucketAtAnOpenTimeBecomesItsLastPoint() {
+  void aBucketAtAnOpenTimeBecomesItsLastPointOnlyIfThatIsAskedFor() throws Exception {
+    assertThatThrownBy(() -> rowsOf("1000 5 2 1 0 0 1 0 1 0 ALL", false))
+        .hasMessageContaining("no such rollups");
     assertThat(rowsOf("1000 5 2 1 0 0 1 0 1 0 ALL"))
         .extracting(BucketRows.Row::nanos)
         .containsExactly(9L);
   }
 
   @Test
-  void aNoteOnAPairsSampleKeepsItsColumn() {
+  void aNoteOnAPairsSampleKeepsItsColumn() throws Exception {
     Slice key = rowsOf("HIDES 1000 OF_COUNTERS 5").getFirst().key();
     assertThat(RollupMark.of(key.array(), key.offset(), key.length()))
         .isEqualTo(new RollupMark(1000, RollupMark.Readers.OF_COUNTERS, RollupMark.Column.HIDES));
@@ -48,12 +51,16 @@ class BucketTextsTest {
         "1000 10 2 1 0 0 1 0 1 0 ALL",
         "1000 -9223372036854775808 2 1 0 0 1 0 1 0 ALL"
       })
-  void aMalformedBucketGivesNoRows(String text) {
+  void aMalformedBucketGivesNoRows(String text) throws Exception {
     assertThat(rowsOf(text)).isEmpty();
   }
 
-  private static List<BucketRows.Row> rowsOf(String text) {
-    return new BucketTexts(new RolledUpTimes(ClusterSettings.NONE))
+  private static List<BucketRows.Row> rowsOf(String text) throws Exception {
+    return rowsOf(text, true);
+  }
+
+  private static List<BucketRows.Row> rowsOf(String text, boolean mayFlatten) throws Exception {
+    return new BucketTexts(new RolledUpTimes(ClusterSettings.NONE), mayFlatten)
         .of("m", Slice.EMPTY, 9, Slice.of(text.getBytes(UTF_8)));
   }
 }

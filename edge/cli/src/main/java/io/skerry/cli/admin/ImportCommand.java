@@ -1,16 +1,24 @@
 package io.skerry.cli.admin;
 
+import io.skerry.api.read.PointSelection;
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.control.admin.AdminRequest.HoldRollups.Step;
 import io.skerry.ingest.body.Gzip;
+import io.skerry.runtime.StartupException;
+import io.skerry.series.Selection;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 
 /** {@code skerry import}. */
@@ -41,6 +49,9 @@ public final class ImportCommand extends AdminCommand {
       description = "Store the points as this revision, from 1 to 255. The highest shows.")
   @Nullable String revision;
 
+  /** Open while the lines of an export with rollups are sent. */
+  private @Nullable RolledUpTarget rolledUp;
+
   @Override
   Result run(ClusterClient client, String admin) throws IOException {
     StringBuilder target =
@@ -51,17 +62,25 @@ public final class ImportCommand extends AdminCommand {
     if (revision != null) {
       target.append("&revision=").append(ClusterClient.escape(revision));
     }
-    Importer importer = new Importer(client, target.toString());
+    String plainUrl = target.toString();
+    Importer importer = new Importer(client, plainUrl);
     long series;
     try {
       series =
           withProgress(
-              () -> sendAll(importer), () -> "imported %,d points".formatted(importer.stored()));
+              () -> sendAll(client, importer, plainUrl),
+              () -> "imported %,d points".formatted(importer.stored()));
     } catch (NoSuchFileException missing) {
       throw missing;
     } catch (IOException failure) {
+      String advice =
+          rolledUp == null
+              ? "and is safe to repeat"
+              : "so delete what it wrote at rolled-up times before you repeat it";
       throw new IOException(
-          failure.getMessage() + ". The import stopped partway, and is safe to repeat", failure);
+          failure.getMessage() + ". The import stopped partway, " + advice, failure);
+    } finally {
+      closeRolledUpTimes();
     }
     long stored = importer.stored();
     if (importer.rejected() > 0) {
@@ -74,15 +93,81 @@ public final class ImportCommand extends AdminCommand {
   }
 
   /** Returns the number of series. */
-  private long sendAll(Importer importer) throws IOException {
+  private long sendAll(ClusterClient client, Importer importer, String plainUrl)
+      throws IOException {
     long count = 0;
     for (String file : files) {
       try (InputStream in = open(file)) {
-        count += importer.add(file.equals("-") ? "standard input" : file, in);
+        count +=
+            importer.add(
+                file.equals("-") ? "standard input" : file,
+                in,
+                (where, rollups) -> openRolledUpTimes(client, importer, where, rollups));
+      }
+      if (rolledUp != null) {
+        importer.sendTo(plainUrl);
+        closeRolledUpTimes();
       }
     }
     importer.finish();
     return count;
+  }
+
+  /** For the lines that follow an export's first, which says what that export selected. */
+  private void openRolledUpTimes(
+      ClusterClient client, Importer importer, String where, JsonNode export) throws IOException {
+    importer.finish();
+    closeRolledUpTimes();
+    if (!extraLabels.isEmpty() || revision != null) {
+      throw refusal(where, "they cannot go with --extra-label or --revision");
+    }
+    List<String> matches = export.path("match").valueStream().map(m -> m.asString("")).toList();
+    GatewayStore store;
+    try {
+      store = GatewayStore.connect(client, gateway() + "/admin");
+    } catch (ClusterClient.Refused refused) {
+      throw refusal(where, "they need an admin token: " + refused.getMessage());
+    }
+    ClusterSettings settings = SettingsStore.load(store);
+    List<Selection> asked =
+        PointRestore.onReplicas(selectionsOf(where, matches, export), settings, settings);
+    var target = new RolledUpTarget(client, gateway(), store, matches, asked);
+    rolledUp = target;
+    if (!target.isNeeded()) {
+      throw refusal(
+          where,
+          "this cluster has none at their times. Give it the other cluster's rules with 'skerry"
+              + " retention PERIOD --rollup …', or export again with --rollups last");
+    }
+    Optional<String> objection = target.open(settings, Step.BEGIN_IMPORT);
+    if (objection.isPresent()) {
+      throw refusal(where, objection.get());
+    }
+    importer.sendTo(target.url(precision.isEmpty() ? "ms" : precision));
+  }
+
+  private static List<Selection> selectionsOf(String where, List<String> matches, JsonNode export) {
+    if (matches.isEmpty()) {
+      throw refusal(where, "it does not say what it selected");
+    }
+    try {
+      return PointSelection.of(
+          matches, export.path("start").asString(""), export.path("end").asString(""));
+    } catch (IllegalArgumentException unreadable) {
+      throw refusal(where, String.valueOf(unreadable.getMessage()));
+    }
+  }
+
+  private static StartupException refusal(String where, String cause) {
+    return new StartupException(
+        "nothing was imported from %s on: the export has rollups, and %s".formatted(where, cause));
+  }
+
+  private void closeRolledUpTimes() {
+    if (rolledUp != null) {
+      rolledUp.close();
+      rolledUp = null;
+    }
   }
 
   private static InputStream open(String file) throws IOException {

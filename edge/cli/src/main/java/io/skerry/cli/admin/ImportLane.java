@@ -43,6 +43,7 @@ final class ImportLane {
   private static final int ROWS_BYTES = 3 << 20;
 
   private static final int ROW_OVERHEAD_BYTES = 24;
+  private static final int ROWS_OF_A_BUCKET = 7;
   private static final int TIMESTAMP_BYTES = 22;
   private static final int REPEATED_TIMES_MAX = 1000;
   private static final Duration PATIENCE = Duration.ofMinutes(5);
@@ -143,7 +144,8 @@ final class ImportLane {
       series.timestamps().copyNext(times);
       int before = append(count == 0 ? ",\"values\":[" : ",").size();
       series.values().copyNext(body);
-      rowsBytes += body.size() - before + series.head().length() + ROW_OVERHEAD_BYTES;
+      int rows = series.ofBuckets() ? ROWS_OF_A_BUCKET : 1;
+      rowsBytes += body.size() - before + rows * (series.head().length() + ROW_OVERHEAD_BYTES);
     }
     append("],\"timestamps\":").write(times.slice());
     append("]}\n");

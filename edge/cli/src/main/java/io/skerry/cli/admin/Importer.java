@@ -13,26 +13,34 @@ final class Importer {
   private static final int SERIES_MEMORY_BYTES = 16 << 20;
 
   private final ImportLane.Totals totals = new ImportLane.Totals();
-  private final List<ImportLane> lanes;
+  private final ClusterClient client;
+  private List<ImportLane> lanes = List.of();
 
-  /** Fails at once on a wrong address, token or option, which later requests would retry. */
   Importer(ClusterClient client, String url) throws IOException {
+    this.client = client;
+    sendTo(url);
+  }
+
+  /**
+   * Finishes, and sends further lines elsewhere. Fails at once on a wrong address, token or option,
+   * which later requests would retry.
+   */
+  synchronized void sendTo(String url) throws IOException {
+    finish();
     ClusterClient.check(url, client.upload(url, new byte[0]));
     lanes = Stream.generate(() -> new ImportLane(client, url, totals)).limit(LANES).toList();
   }
 
   /** Returns the number of lines, which may not all be sent yet. */
-  synchronized long add(String source, InputStream in) throws IOException {
-    return add(source, in, false);
+  long add(String source, InputStream in) throws IOException {
+    return add(source, in, SeriesReader.Announcements.REFUSED);
   }
 
-  synchronized long add(String source, InputStream in, boolean ofBuckets) throws IOException {
+  synchronized long add(String source, InputStream in, SeriesReader.Announcements announcements)
+      throws IOException {
     long count = 0;
     try (var reader = new SeriesReader(source, in, SERIES_MEMORY_BYTES)) {
-      if (ofBuckets) {
-        reader.markAsBuckets();
-      }
-      for (SeriesReader.Series series; (series = reader.next()) != null; count++) {
+      for (SeriesReader.Series series; (series = reader.next(announcements)) != null; count++) {
         laneOf(series.labels()).add(series);
       }
     }

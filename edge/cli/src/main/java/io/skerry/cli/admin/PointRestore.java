@@ -2,7 +2,6 @@ package io.skerry.cli.admin;
 
 import io.skerry.api.admin.ReplicaLabelRules;
 import io.skerry.api.read.ExactLines;
-import io.skerry.api.write.BucketTexts;
 import io.skerry.base.Spelling;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.env.Metrics;
@@ -17,7 +16,7 @@ import io.skerry.runtime.store.DirectoryStore;
 import io.skerry.runtime.store.LocalDisk;
 import io.skerry.series.Bucket;
 import io.skerry.series.Points;
-import io.skerry.series.RollupMark;
+import io.skerry.series.RollupTexts;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Retention;
@@ -103,7 +102,6 @@ final class PointRestore implements Closeable {
           "the backup's HA pairs poll more rarely than this cluster expects, and would count twice; run 'skerry replica-label --interval %ds' first"
               .formatted(Math.ceilDiv(intervalMillis, 1000)));
     }
-    scan.foldRevisions(range::rolledUpUntilNanos);
     long series =
         scan.run(
             selections,
@@ -129,59 +127,32 @@ final class PointRestore implements Closeable {
   private static final class Batches implements BackupScan.Sink {
     private final Importer importer;
     private final ExactLines lines;
-    private final ExactLines bucketLines;
     private final RestoredRange range;
 
     Batches(Importer importer, String receiversLabel, RestoredRange range) {
       this.range = range;
 
       lines = new ExactLines(true, receiversLabel);
-      bucketLines = new ExactLines(true, receiversLabel);
       this.importer = importer;
     }
 
     @Override
     public void add(SeriesKey key, Points part) throws IOException {
-      Points kept = range.of(key, part);
-      RollupMark notes = RollupMark.of(key.bytes(), key.offset(), key.length());
-      if (notes != null) {
-        Points texts = new Points();
-        for (int at = 0; at < kept.size(); at++) {
-          texts.addString(kept.timestamps()[at], BucketTexts.textOf(notes, kept.values()[at]));
-        }
-        int length = key.length() - RollupMark.BYTES;
-        addTexts(
-            new SeriesKey().set(key.metric(), key.bytes(), key.offset(), length),
-            spellingOf(key),
-            texts);
-      } else if (kept.size() > 0) {
-        lines.add(key, spellingOf(key), kept);
-        sendIfFull();
-      }
+      addLine(key, RollupTexts.ofStored(key, range.of(key, part)));
     }
 
     @Override
     public void addBuckets(SeriesKey key, List<Bucket> buckets) throws IOException {
-      Points texts = new Points();
-      buckets.stream()
-          .filter(each -> range.has(key, each))
-          .forEach(each -> texts.addString(each.lastNanos(), BucketTexts.textOf(each)));
-      addTexts(key, spellingOf(key), texts);
+      addLine(
+          RollupTexts.keyOfBuckets(key),
+          RollupTexts.ofBuckets(buckets.stream().filter(each -> range.has(key, each)).toList()));
     }
 
-    private void addTexts(SeriesKey series, String spelling, Points texts) throws IOException {
-      if (texts.size() > 0) {
-        bucketLines.add(series, spelling, texts);
-        sendIfFull();
+    private void addLine(SeriesKey key, Points points) throws IOException {
+      if (points.size() > 0) {
+        lines.add(key, Spelling.measurement(key.spelling(), key.metric()), points);
       }
-    }
-
-    private String spellingOf(SeriesKey key) {
-      return Spelling.measurement(key.spelling(), key.metric());
-    }
-
-    private void sendIfFull() throws IOException {
-      if (lines.bytes() + bucketLines.bytes() >= BATCH_BYTES) {
+      if (lines.bytes() >= BATCH_BYTES) {
         finish();
       }
     }
@@ -189,7 +160,6 @@ final class PointRestore implements Closeable {
     @Override
     public void finish() throws IOException {
       importer.add("a batch of the backup", new ByteArrayInputStream(lines.take()));
-      importer.add("a batch of its rollups", new ByteArrayInputStream(bucketLines.take()), true);
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.skerry.cli.admin;
 
 import io.skerry.api.read.PointSelection;
-import io.skerry.api.write.BucketTexts;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
@@ -11,11 +10,10 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.Reviews;
 import io.skerry.cli.node.LogNodes;
 import io.skerry.cli.options.S3Options;
+import io.skerry.control.admin.AdminRequest.HoldRollups.Step;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.StoreCheck;
 import io.skerry.series.Selection;
-import io.skerry.series.retention.RolledUpTimes;
-import io.skerry.series.retention.Rollup;
 import io.skerry.storage.backup.BackupScan;
 import io.skerry.storage.backup.Catalog;
 import io.skerry.storage.backup.Copier;
@@ -27,6 +25,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -132,135 +131,72 @@ public final class RestoreCommand extends AdminCommand {
       erasures.settleDoubts(
           scan.erasures(), limit -> scan.doubtfulSeries(copies, limit, new CopyThreads()));
 
-      List<Selection> whole = inWholeBuckets(copies, new RolledUpTimes(settings));
-      var range = new RestoredRange(copies.getFirst(), scan.backup().settings(), settings);
-      boolean withBuckets =
-          ClusterSpec.load(receiver)
-                  .map(ClusterSpec::id)
-                  .orElse("")
-                  .equals(scan.backup().cluster().id())
-              && opensRolledUpTimes(client, admin, whole, range, settings);
-      if (!withBuckets) {
-        rollups.checkRestore(scan, copies, settings);
+      try (var target = new RolledUpTarget(client, gateway(), receiver, points.matches, copies)) {
+        boolean isOwn =
+            ClusterSpec.load(receiver)
+                .map(ClusterSpec::id)
+                .equals(Optional.of(scan.backup().cluster().id()));
+        return copy(client, scan, copies, target, isOwn && opens(target, scan.backup()));
       }
-      String path = withBuckets ? BucketTexts.PATH : "/api/v1/import";
-      Importer importer = new Importer(client, gateway() + path + "?precision=ns");
-      List<Selection> read = withBuckets ? whole : copies;
-      long series;
-      try {
-        series =
-            withProgress(
-                () -> PointRestore.copy(scan, read, settings, importer, range),
-                () -> "restored %,d points".formatted(importer.stored()));
-      } catch (IOException | MalformedException failure) {
-        throw new IOException(
-            failure.getMessage() + ". The restore stopped partway, and is safe to repeat", failure);
-      }
-      String text =
-          "restored %,d points of %,d series from %s"
-              .formatted(importer.stored(), series, scan.backup().title());
-      if (range.textsLeftOut() > 0) {
-        System.err.printf(
-            "Warning: left out %,d texts, which rollups drop%n", range.textsLeftOut());
-      }
-      if (importer.rejected() > 0) {
-        throw new IOException(
-            text + ", and the cluster refused %,d".formatted(importer.rejected()));
-      }
-      return ErasureOptions.result(
-          JsonNodeFactory.instance
-              .objectNode()
-              .put("series", series)
-              .put("points", importer.stored()),
-          text,
-          scan.erasures().ids(),
-          scan.undoneDeletes());
     }
   }
 
-  /**
-   * A bucket cannot take a point in, nor tell whether it holds one. So rolled-up times are open
-   * only if no selected series has anything left in its own buckets there.
-   */
-  private boolean opensRolledUpTimes(
+  private static boolean opens(RolledUpTarget target, Catalog backup) throws IOException {
+    if (!target.isNeeded()) {
+      return false;
+    }
+    Optional<String> objection = target.open(backup.settings(), Step.BEGIN);
+    objection.ifPresent(
+        why -> System.err.println("Warning: rolled-up times will be refused, since " + why));
+    return objection.isEmpty();
+  }
+
+  private Result copy(
       ClusterClient client,
-      String admin,
-      List<Selection> asked,
-      RestoredRange range,
-      ClusterSettings settings)
+      BackupScan scan,
+      List<Selection> copies,
+      RolledUpTarget target,
+      boolean withBuckets)
       throws IOException {
-    OptionalLong untilNanos =
-        asked.stream()
-            .flatMap(each -> new RolledUpTimes(settings).within(each).stream())
-            .mapToLong(RolledUpTimes.Reach::untilNanos)
-            .max();
-    if (untilNanos.isEmpty()) {
-      return false;
-
-    } else if (asked.stream().anyMatch(Selection::namesReplica)) {
-      return staysClosed("a selector names a replica");
+    ClusterSettings settings = target.settings();
+    if (!withBuckets) {
+      rollups.checkRestore(scan, copies, settings);
     }
-    long endNanos = Math.min(untilNanos.getAsLong() - 1, asked.getFirst().maxNanos());
-    String from =
-        points.start.isEmpty()
-            ? ""
-            : "from " + Instant.EPOCH.plusNanos(asked.getFirst().minNanos()) + " ";
-    Instant end = Instant.EPOCH.plusNanos(endNanos);
-    long startNanos = asked.getFirst().minNanos();
-    long shownUntilNanos = new RolledUpTimes(settings).throughBucket(endNanos);
+    var range = new RestoredRange(copies.getFirst(), scan.backup().settings(), settings);
+    Importer importer =
+        new Importer(
+            client,
+            withBuckets
+                ? target.url("ns") + "&rollups=" + rollups.parameter()
+                : gateway() + "/api/v1/import?precision=ns");
+    List<Selection> read = withBuckets ? target.inWholeBuckets() : copies;
+    long series;
     try {
-      return isEmpty(client, admin, startNanos, endNanos)
-          || !new ShownPoints(client, gateway())
-              .any(points.matches, startNanos, shownUntilNanos, range::sharesBucketWith)
-          || staysClosed(
-              "the cluster has some of these points "
-                  + from
-                  + "up to "
-                  + end
-                  + "; select only what is gone, or delete the rest first");
-    } catch (ClusterClient.Refused refusal) {
-      if (refusal.status != 403) {
-        throw refusal;
-      }
-      return staysClosed("they need an admin token");
+      series =
+          withProgress(
+              () -> PointRestore.copy(scan, read, settings, importer, range),
+              () -> "restored %,d points".formatted(importer.stored()));
+    } catch (IOException | MalformedException failure) {
+      throw new IOException(
+          failure.getMessage() + ". The restore stopped partway, and is safe to repeat", failure);
     }
-  }
-
-  /** A delete takes the whole of a bucket that it cuts, of which the backup may have raw points. */
-  private static List<Selection> inWholeBuckets(List<Selection> asked, RolledUpTimes rolledUp) {
-    Selection range = asked.getFirst();
-    long minNanos = range.minNanos();
-    long maxNanos = range.maxNanos();
-    for (var reach : asked.stream().flatMap(each -> rolledUp.within(each).stream()).toList()) {
-      minNanos = Math.min(minNanos, Rollup.bucketStart(range.minNanos(), reach.resolutionMillis()));
-      long last = Rollup.bucketEnd(range.maxNanos(), reach.resolutionMillis());
-      maxNanos = last < reach.untilNanos() ? Math.max(maxNanos, last) : maxNanos;
+    String text =
+        "restored %,d points of %,d series from %s"
+            .formatted(importer.stored(), series, scan.backup().title());
+    if (range.textsLeftOut() > 0) {
+      System.err.printf("Warning: left out %,d texts, which rollups drop%n", range.textsLeftOut());
     }
-    List<Selection> whole = new ArrayList<>();
-    for (Selection each : asked) {
-      whole.add(
-          new Selection(each.matchers(), minNanos, maxNanos, each.need(), Selection.Use.RESTORE));
+    if (importer.rejected() > 0) {
+      throw new IOException(text + ", and the cluster refused %,d".formatted(importer.rejected()));
     }
-    return whole;
-  }
-
-  private boolean isEmpty(ClusterClient client, String admin, long minNanos, long maxNanos)
-      throws IOException {
-    String form = ShownPoints.form(points.matches, minNanos, maxNanos);
-    try {
-      return client.post(admin + "/deletes/dry-run", form).path("points").asLong() == 0;
-    } catch (ClusterClient.Refused refusal) {
-      if (refusal.status != 400) {
-        throw refusal;
-      }
-      // Such a delete would cut a bucket or part two spellings, so something is stored.
-      return false;
-    }
-  }
-
-  private static boolean staysClosed(String reason) {
-    System.err.println("Warning: rolled-up times will be refused, since " + reason);
-    return false;
+    return ErasureOptions.result(
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("series", series)
+            .put("points", importer.stored()),
+        text,
+        scan.erasures().ids(),
+        scan.undoneDeletes());
   }
 
   private Result restoreCluster(ClusterClient client, String location, OptionalLong chosen)

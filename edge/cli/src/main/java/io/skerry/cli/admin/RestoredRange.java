@@ -50,11 +50,6 @@ final class RestoredRange {
     return kept;
   }
 
-  /** The receiver may roll a series' earlier points up at any moment. */
-  long rolledUpUntilNanos(SeriesKey key) {
-    return pastGrace.of(key);
-  }
-
   long textsLeftOut() {
     return textsLeftOut.sum();
   }

@@ -20,7 +20,8 @@ final class RollupOptions {
   @Option(
       names = "--rollups",
       paramLabel = "last",
-      description = "Take each rollup's last point for it (default: refuse to flatten rollups).")
+      description =
+          "Take each rollup's last point for it (default: carry rollups whole, or refuse).")
   String form = "";
 
   /** The value of an export's parameter. */

@@ -36,14 +36,19 @@ final class SeriesReader implements Closeable {
    *
    * @param head its line's other members, as a JSON object that is still open
    */
-  record Series(String where, JsonNode labels, Slice head, Spool values, Spool timestamps) {}
+  record Series(
+      String where,
+      JsonNode labels,
+      Slice head,
+      boolean ofBuckets,
+      Spool values,
+      Spool timestamps) {}
 
   private final String source;
   private final JsonParser json;
   private final Spool values;
   private final Spool timestamps;
   private String where = "";
-  private boolean ofBuckets;
 
   SeriesReader(String source, InputStream in, int memoryBytes) throws IOException {
     this.source = source;
@@ -56,15 +61,36 @@ final class SeriesReader implements Closeable {
     timestamps = new Spool(memoryBytes);
   }
 
-  /** From now on each head says that its values are a restore's buckets. */
-  void markAsBuckets() {
-    ofBuckets = true;
+  /** Takes the line with which an export of rollups begins. */
+  interface Announcements {
+    Announcements REFUSED =
+        (where, _) -> {
+          throw new IOException(where + ": no export of rollups may begin here");
+        };
+
+    void accept(String where, JsonNode rollups) throws IOException;
   }
 
   /** The next series, or null at the end. */
   @Nullable Series next() throws IOException {
+    return next(Announcements.REFUSED);
+  }
+
+  /** The same, where an export of rollups may begin before it. */
+  @Nullable Series next(Announcements announcements) throws IOException {
     try {
-      return json.nextToken() == null ? null : readSeries();
+      while (json.nextToken() != null) {
+        where = source + ", line " + json.currentTokenLocation().getLineNr();
+        expect(json.isExpectedStartObjectToken());
+        if (!"rollups".equals(json.nextName())) {
+          return readSeries();
+        }
+        json.nextToken();
+        JsonNode rollups = JSON.readTree(json);
+        expect(json.nextToken() == JsonToken.END_OBJECT);
+        announcements.accept(where, rollups);
+      }
+      return null;
     } catch (JacksonException malformed) {
       throw new IOException(
           "%s, line %d: %s"
@@ -81,17 +107,17 @@ final class SeriesReader implements Closeable {
         timestamps) {}
   }
 
+  /** From its first member's name on. */
   private Series readSeries() throws IOException {
-    where = source + ", line " + json.currentTokenLocation().getLineNr();
-    expect(json.isExpectedStartObjectToken());
     ObjectNode head = JSON.createObjectNode();
     int members = 0;
-    for (String name; (name = json.nextName()) != null; members++) {
+    for (; json.hasToken(JsonToken.PROPERTY_NAME); json.nextToken(), members++) {
+      String name = json.currentName();
       json.nextToken();
       switch (name) {
         case "metric", "replica_label", "revision", "spelling" ->
             head.set(name, JSON.readTree(json));
-        case "integers", "milliseconds" -> head.put(name, json.getBooleanValue());
+        case "buckets", "integers", "milliseconds" -> head.put(name, json.getBooleanValue());
         case "values" -> readArray(values);
         case "timestamps" -> readArray(timestamps);
         default -> expect(false);
@@ -109,9 +135,9 @@ final class SeriesReader implements Closeable {
     }
     values.startReading();
     timestamps.startReading();
-    byte[] text = JSON.writeValueAsBytes(ofBuckets ? head.put("buckets", true) : head);
-    return new Series(
-        where, head.path("metric"), new Slice(text, 0, text.length - 1), values, timestamps);
+    byte[] text = JSON.writeValueAsBytes(head);
+    Slice open = new Slice(text, 0, text.length - 1);
+    return new Series(where, head.path("metric"), open, head.has("buckets"), values, timestamps);
   }
 
   private void readArray(Spool spool) throws IOException {

@@ -4,11 +4,14 @@ import io.skerry.base.cluster.Role;
 import io.skerry.bench.Bench;
 import io.skerry.bench.Report;
 import io.skerry.bench.check.Verdict;
+import io.skerry.cli.admin.ClusterClient;
 import io.skerry.cli.options.Settings;
 import io.skerry.cli.options.TimeSpan;
 import io.skerry.runtime.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,6 +60,10 @@ public final class DemoCommand implements Callable<Integer> {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(cluster, directory)));
       System.out.println("Starting 3 log nodes, 3 storage nodes, 2 controllers and a gateway.");
       cluster.start();
+      // Meters report seldom. A substation that falls silent must not count for as long.
+      String meters = URLEncoder.encode("{__name__=~\"meter_.*\"}", StandardCharsets.UTF_8);
+      new ClusterClient(null, null)
+          .post(cluster.url() + "/admin/lookback?period=20m&match=" + meters);
       passed = run(cluster, directory);
     } finally {
       keepFiles = !passed;

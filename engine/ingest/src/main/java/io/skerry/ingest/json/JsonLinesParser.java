@@ -43,6 +43,8 @@ public final class JsonLinesParser {
   private static final int MALFORMED_LINES_MAX = 10_000;
 
   private static final String NO_BUCKET = "a value is no bucket";
+  private static final String ONLY_BY_COMMAND =
+      "rollups need 'skerry import', with the first line of their export";
   private static final String UNRANKED =
       Feature.FIXED_RANK.refusal("an overwritten value that is no replica's");
   private static final String UNREVISED = Feature.REVISIONS.refusal("a revision");
@@ -184,11 +186,10 @@ public final class JsonLinesParser {
         }
         case "revision" -> readRevision(json);
         case "buckets" -> {
-          expect(
-              buckets != null && json.hasToken(JsonToken.VALUE_TRUE),
-              "only a restore writes buckets");
+          expect(buckets != null && json.hasToken(JsonToken.VALUE_TRUE), ONLY_BY_COMMAND);
           hasBuckets = true;
         }
+        case "rollups" -> throw new Flaw(ONLY_BY_COMMAND);
         case "values" -> {
           valuesOffset = (int) json.currentTokenLocation().getByteOffset();
           readValues(json);
@@ -341,8 +342,12 @@ public final class JsonLinesParser {
   }
 
   private void addBucket(String metric, Slice key, long nanos) throws Flaw {
-    List<BucketRows.Row> rows =
-        Objects.requireNonNull(buckets).of(metric, key, nanos, reader.string());
+    List<BucketRows.Row> rows;
+    try {
+      rows = Objects.requireNonNull(buckets).of(metric, key, nanos, reader.string());
+    } catch (BucketRows.Refusal refusal) {
+      throw new Flaw(String.valueOf(refusal.getMessage()));
+    }
     expect(!rows.isEmpty(), NO_BUCKET);
     expect(rows.getFirst().key().length() <= Rows.MAX_KEY_BYTES, Output.KEY_TOO_LARGE);
     for (BucketRows.Row row : rows) {

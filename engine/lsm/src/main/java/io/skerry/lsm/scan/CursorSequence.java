@@ -58,11 +58,6 @@ public final class CursorSequence implements SeriesCursor {
   }
 
   @Override
-  public boolean hasRevisions() {
-    return current.hasRevisions();
-  }
-
-  @Override
   public boolean joinsCopies() {
     return joinsCopies;
   }

@@ -236,11 +236,6 @@ final class JoiningCursor implements SeriesCursor {
   }
 
   @Override
-  public boolean hasRevisions() {
-    return walk.hasRevisions();
-  }
-
-  @Override
   public boolean joinsCopies() {
     return true;
   }

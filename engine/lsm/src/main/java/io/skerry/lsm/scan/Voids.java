@@ -18,7 +18,7 @@ import java.util.function.LongPredicate;
 public final class Voids {
   private Voids() {}
 
-  public static boolean isAt(Points copy, int at) {
+  static boolean isAt(Points copy, int at) {
     return copy.values()[at] == ReplicaMarks.VOID_BITS && copy.kinds()[at] == Points.FLOAT;
   }
 

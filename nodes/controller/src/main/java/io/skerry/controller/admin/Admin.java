@@ -175,6 +175,8 @@ public final class Admin {
           waiting.remove(id);
         }
       }
+      case AdminRequest.HoldRollups hold ->
+          retention.holds().change(call, hold, reply -> answer(id, reply));
       case AdminRequest.Delete delete -> deletes.delete(call, delete, reply -> answer(id, reply));
       case AdminRequest.AuditDelete(AdminRequest.Delete delete) ->
           deletes.delete(call, delete, reply -> answer(id, reply));

@@ -47,6 +47,7 @@ public final class RetentionKeeper {
   private final Roster roster;
   private final SettingsKeeper settings;
   private final DeleteKeeper deletes;
+  private final RollupHoldKeeper holds;
   private final Metrics.Gauge heldBackGauge;
   private final Map<String, Long> wallOfNode = new HashMap<>();
   private Retention retention = Retention.KEEP_ALL;
@@ -67,6 +68,7 @@ public final class RetentionKeeper {
     this.around = around;
     this.roster = roster;
     this.settings = settings;
+    holds = new RollupHoldKeeper(around.ticks(), settings);
     lastTickNanos = around.loop().nowNanos();
     heldBackGauge =
         around
@@ -74,6 +76,10 @@ public final class RetentionKeeper {
             .gauge(
                 "skerry_controller_retention_held_back_seconds",
                 "A lag of the retention clock that only an operator can accept");
+  }
+
+  public RollupHoldKeeper holds() {
+    return holds;
   }
 
   public void onHeartbeat(ControlMessage.Heartbeat heartbeat) {
@@ -86,6 +92,7 @@ public final class RetentionKeeper {
     lastTickNanos = now;
     if (around.ticks().every(Ticks.PER_SECOND) && settings.claimed()) {
       deleteNumberedLapses();
+      holds.tick();
     }
     Retention current = current();
     long elapsedMillis = Duration.ofNanos(elapsedNanos).toMillis();

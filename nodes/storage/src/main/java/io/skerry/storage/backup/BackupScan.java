@@ -8,7 +8,6 @@ import io.skerry.lsm.FileStore;
 import io.skerry.lsm.LapseIndex;
 import io.skerry.lsm.TombstoneIndex;
 import io.skerry.lsm.Volumes;
-import io.skerry.lsm.scan.Voids;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Spellings;
 import io.skerry.series.Bucket;
@@ -37,7 +36,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -45,7 +43,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 
 /**
  * Reads some of a backup's points, as a cluster that was restored from it would show them, or could
@@ -80,7 +77,6 @@ public final class BackupScan {
   private final Cutoffs pastGrace;
   private final LapseIndex lapses;
   private Matcher copies = Matcher.COPIES_AS_STORED;
-  private ToLongFunction<SeriesKey> rolledUpUntilNanos = _ -> Long.MIN_VALUE;
   private UndoneDeletes undone = new UndoneDeletes(List.of(), 0);
 
   /**
@@ -137,11 +133,6 @@ public final class BackupScan {
   /** Gives a pair's copies as an import at this format level needs them. At first the newest. */
   public void addressTo(int formatLevel) {
     copies = Matcher.copiesFor(formatLevel);
-  }
-
-  /** Before the time that this gives for a series, its revisions come as one, as they show. */
-  public void foldRevisions(ToLongFunction<SeriesKey> untilNanos) {
-    rolledUpUntilNanos = untilNanos;
   }
 
   /** After the run, the later deletes that cover some of its points. */
@@ -312,53 +303,44 @@ public final class BackupScan {
       Selection asked = selections.get(index);
       Predicate<SeriesKey> isNew = key -> earlier.stream().noneMatch(other -> other.matches(key));
       Selection apart = asked.withMatchers(Selection.of(copies).and(asked.matchers()).matchers());
-      var folded = new FoldedRevisions(rolledUpUntilNanos);
-      series += copyAll(view.open(apart, IN_PARTS), isNew, receiver, folded, sink);
-      Optional<Selection> shown = folded.shownOf(asked);
-      if (shown.isPresent()) {
-        copyFolded(view.open(shown.get(), IN_PARTS), receiver, folded, sink);
-      }
+      series += copyAll(view.open(apart, IN_PARTS), isNew, receiver, sink);
     }
     sink.finish();
     return series;
   }
 
   private long copyAll(
-      SeriesCursor cursor,
-      Predicate<SeriesKey> wanted,
-      Cutoffs receiver,
-      FoldedRevisions folded,
-      Sink sink)
+      SeriesCursor cursor, Predicate<SeriesKey> wanted, Cutoffs receiver, Sink sink)
       throws IOException {
     long series = 0;
     try (cursor) {
       while (cursor.next()) {
         SeriesKey key = cursor.key();
         boolean isNotes = RollupMark.ends(key.bytes(), key.offset(), key.length());
-        series += wanted.test(key) && copy(cursor, receiver, folded, sink) && !isNotes ? 1 : 0;
+        series += wanted.test(key) && copy(cursor, receiver, sink) && !isNotes ? 1 : 0;
       }
     }
     return series;
   }
 
   /** Says whether the cursor's series has any point for the sink. */
-  private boolean copy(SeriesCursor cursor, Cutoffs receiver, FoldedRevisions folded, Sink sink)
-      throws IOException {
-    long fromNanos = fromNanos(cursor.key(), receiver);
-    long foldedUntilNanos = folded.putOff(cursor);
+  private boolean copy(SeriesCursor cursor, Cutoffs receiver, Sink sink) throws IOException {
+    long fromNanos = Math.min(visible.of(cursor.key()), receiver.of(cursor.key()));
     Points kept = new Points();
     boolean any = false;
     do {
       Points part = cursor.points();
       kept.clear();
       for (int at = 0; at < part.size(); at++) {
-        long nanos = part.timestamps()[at];
-        any |= nanos >= fromNanos;
-        if (nanos >= fromNanos && (nanos >= foldedUntilNanos || Voids.isAt(part, at))) {
+        if (part.timestamps()[at] >= fromNanos) {
           kept.addFrom(part, at);
         }
       }
-      give(cursor.key(), kept, sink);
+      if (kept.size() > 0) {
+        undone.onRestored(cursor.key(), kept);
+        sink.add(cursor.key(), kept);
+        any = true;
+      }
       List<Bucket> buckets =
           cursor.buckets().stream().filter(each -> each.lastNanos() >= fromNanos).toList();
       if (!buckets.isEmpty()) {
@@ -370,37 +352,5 @@ public final class BackupScan {
       }
     } while (cursor.nextPart());
     return any;
-  }
-
-  private void copyFolded(SeriesCursor shown, Cutoffs receiver, FoldedRevisions folded, Sink sink)
-      throws IOException {
-    Points kept = new Points();
-    try (shown) {
-      while (shown.next()) {
-        long fromNanos = fromNanos(shown.key(), receiver);
-        long untilNanos = folded.untilNanos(shown.key());
-        for (boolean more = fromNanos < untilNanos; more; more = shown.nextPart()) {
-          Points part = shown.points();
-          kept.clear();
-          for (int at = 0; at < part.size(); at++) {
-            if (fromNanos <= part.timestamps()[at] && part.timestamps()[at] < untilNanos) {
-              kept.addFrom(part, at);
-            }
-          }
-          give(shown.key(), kept, sink);
-        }
-      }
-    }
-  }
-
-  private long fromNanos(SeriesKey key, Cutoffs receiver) {
-    return Math.min(visible.of(key), receiver.of(key));
-  }
-
-  private void give(SeriesKey key, Points points, Sink sink) throws IOException {
-    if (points.size() > 0) {
-      undone.onRestored(key, points);
-      sink.add(key, points);
-    }
   }
 }

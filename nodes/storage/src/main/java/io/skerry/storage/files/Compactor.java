@@ -33,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
@@ -430,11 +431,18 @@ public final class Compactor {
       return false;
     }
     running.add(region);
-    RollingUp step = services.files().rollUp(plan.get());
-    writeNext(
+    int stamp = services.removals().stamp();
+    // The plan's files may have a part of a restore whose hold this node has yet to hear of.
+    confirm(
         region,
-        new MergeBatch(services, step, services.removals().stamp()),
-        _ -> RollupSchedule.finish(pass, step));
+        () -> rollups.mayGoOn(pass),
+        () -> {
+          RollingUp step = services.files().rollUp(plan.get());
+          writeNext(
+              region,
+              new MergeBatch(services, step, stamp),
+              _ -> RollupSchedule.finish(pass, step));
+        });
     return true;
   }
 
@@ -491,6 +499,21 @@ public final class Compactor {
       next.run();
       return;
     }
+    confirm(
+        region,
+        () -> services.removals().purgeable().followFrom(planned),
+        () -> {
+          LOG.info(
+              "region {}: retention drops expired points, all before {}, from {}",
+              region.region(),
+              Instant.EPOCH.plusNanos(cutoffNanos),
+              names);
+          next.run();
+        });
+  }
+
+  /** Goes on with a rewrite if it is still right once the node has read the stored settings. */
+  private void confirm(Checkpointer region, BooleanSupplier isRight, Runnable next) {
     services
         .loop()
         .offload(
@@ -498,12 +521,7 @@ public final class Compactor {
             () -> SettingsStore.load(services.context().store()),
             stored -> {
               onSettings.accept(stored);
-              if (!region.closed() && services.removals().purgeable().followFrom(planned)) {
-                LOG.info(
-                    "region {}: retention drops expired points, all before {}, from {}",
-                    region.region(),
-                    Instant.EPOCH.plusNanos(cutoffNanos),
-                    names);
+              if (!region.closed() && isRight.getAsBoolean()) {
                 next.run();
               } else {
                 region.cancelRewrite();

@@ -8,6 +8,7 @@ import io.skerry.lsm.RollingUp;
 import io.skerry.lsm.RollupPlan;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.RollupCutoffs;
+import io.skerry.series.retention.RollupHolds;
 import io.skerry.storage.manifest.FileSet;
 import io.skerry.storage.manifest.RollupProgress;
 import io.skerry.storage.services.Removals;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Says when a node's regions may roll points up. A bucket cannot take a point in later, so every
  * write to its time must be in a file first: the node waits until those that gateways took under
- * earlier cutoffs have ended, and then each region flushes.
+ * earlier cutoffs have ended, and then each region flushes. It does the same after each of the
+ * {@link RollupHolds}.
  */
 final class RollupSchedule {
   /** The longest that a gateway goes by old settings, and then the longest that a write takes. */
@@ -65,9 +67,11 @@ final class RollupSchedule {
   /** The next step, if there is one now. If the region must wait, it is offered again then. */
   Optional<RollupPlan> plan(Checkpointer region, Pass pass) {
     Removals removals = services.removals();
-    Rules now = new Rules(removals.rollups(), removals.rollupsFingerprint());
+    Rules now = rulesNow();
     RollupProgress done = RollupProgress.of(region.data().manifest().rules());
-    if (now.cutoffs.latestNanos() == Cutoffs.NEVER || now.timesLeftAfter(done).isEmpty()) {
+    if (removals.rollupsAreHeld()
+        || now.cutoffs.latestNanos() == Cutoffs.NEVER
+        || now.timesLeftAfter(done).isEmpty()) {
       return Optional.empty();
     }
     Rules rules = pass.rules;
@@ -100,6 +104,15 @@ final class RollupSchedule {
             removals.coarsestMillis(),
             removals.pairInterval(),
             Months.of(services.settings().lsm().day())));
+  }
+
+  /** Whether a step that was planned may run. A hold that has begun since changes the answer. */
+  boolean mayGoOn(Pass pass) {
+    return Objects.requireNonNull(pass.rules).leadTo(rulesNow());
+  }
+
+  private Rules rulesNow() {
+    return new Rules(services.removals().rollups(), services.removals().rollupsFingerprint());
   }
 
   private void awaitWrites(Rules rules, Checkpointer region) {

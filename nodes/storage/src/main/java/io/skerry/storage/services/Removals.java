@@ -17,6 +17,7 @@ import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RolledUpTimes;
 import io.skerry.series.retention.RollupCutoffs;
+import io.skerry.series.retention.RollupHolds;
 import java.time.Duration;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class Removals {
   private Cutoffs purgeable = Cutoffs.NONE;
   private RollupCutoffs rollups = RollupCutoffs.NONE;
   private long rollupsFingerprint;
+  private boolean rollupsAreHeld;
   private long coarsestMillis;
   private LapseIndex lapses = LapseIndex.NONE;
   private int stamp;
@@ -55,7 +57,9 @@ public final class Removals {
     visible = retention.visible().amongBucketsOf(coarsestMillis);
     purgeable = retention.purgeable().amongBucketsOf(coarsestMillis);
     rollups = new RollupCutoffs(purgeable);
-    rollupsFingerprint = purgeable.fingerprint() ^ deletes.lastLapse();
+    RollupHolds holds = settings.get(RollupHolds.SETTING);
+    rollupsAreHeld = !holds.ids().isEmpty();
+    rollupsFingerprint = (purgeable.fingerprint() ^ deletes.lastLapse()) + (holds.begun() << 32);
     stamp = settings.get(Lapses.SETTING).last();
     followersMayAnswer = Serving.followersMayAnswer(settings);
     Lapses stored = Lapses.inForce(settings);
@@ -108,7 +112,12 @@ public final class Removals {
     return rollups;
   }
 
-  /** It differs also for the same rules, if others came between that let writes in. */
+  /** See {@link RollupHolds}. */
+  public boolean rollupsAreHeld() {
+    return rollupsAreHeld;
+  }
+
+  /** It differs also for the same rules, if other rules or a hold have let writes in since. */
   public long rollupsFingerprint() {
     return rollupsFingerprint;
   }

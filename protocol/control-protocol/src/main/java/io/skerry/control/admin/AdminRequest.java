@@ -7,6 +7,7 @@ import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.RetentionChange;
+import io.skerry.series.retention.RollupHolds;
 import io.skerry.series.retention.Selector;
 import java.util.List;
 
@@ -27,6 +28,7 @@ public sealed interface AdminRequest {
       case ListDeletes _, FlushAll _ -> Effect.NONE;
       case Move _, Drain _, Undrain _, Forget _ -> Effect.PLACEMENT;
       case Split _, Configure _, Unset _, Delete _, AuditDelete _, Purge _ -> Effect.SETTINGS;
+      case HoldRollups _ -> Effect.SETTINGS;
       case ChangeRetention change -> change.dryRun() ? Effect.NONE : Effect.SETTINGS;
     };
   }
@@ -98,6 +100,19 @@ public sealed interface AdminRequest {
   @Tag(36)
   @Since(6)
   record Unset(String name) implements AdminRequest {}
+
+  /** Gets {@link AdminReply.Done}. The caller draws the id. See {@link RollupHolds}. */
+  @Tag(37)
+  @Since(6)
+  record HoldRollups(long id, Step step) implements AdminRequest {
+    public enum Step {
+      BEGIN,
+      /** Begins a hold under which another cluster's buckets are written. */
+      BEGIN_IMPORT,
+      RENEW,
+      END
+    }
+  }
 
   /**
    * Gets {@link AdminReply.RetentionState}.

@@ -102,16 +102,19 @@ public sealed interface ReadTask {
    * @param timestampsFirst whether each part's timestamps come just before its values
    * @param forRemoval see {@link Selection.Use#REMOVAL}
    * @param withSpellings whether a series of lines comes with its {@link io.skerry.base.Spelling}
+   * @param withRollups whether buckets come as {@link io.skerry.series.RollupTexts}. A series may
+   *     then come several times, each with other points
    */
   @Tag(4)
   record StreamPoints(
       List<Filter> filters,
       boolean timestampsFirst,
       boolean forRemoval,
-      @Since(5) boolean withSpellings)
+      @Since(5) boolean withSpellings,
+      @Since(6) boolean withRollups)
       implements ReadTask {
     public StreamPoints(List<Filter> filters, boolean timestampsFirst, boolean forRemoval) {
-      this(filters, timestampsFirst, forRemoval, false);
+      this(filters, timestampsFirst, forRemoval, false, false);
     }
 
     public StreamPoints(List<Filter> filters, boolean timestampsFirst) {
@@ -120,7 +123,8 @@ public sealed interface ReadTask {
 
     @Override
     public List<Selection> selections() {
-      Selection.Use use = forRemoval ? Selection.Use.REMOVAL : Selection.Use.POINTS;
+      Selection.Use ofPoints = forRemoval ? Selection.Use.REMOVAL : Selection.Use.POINTS;
+      Selection.Use use = withRollups ? Selection.Use.RESTORE : ofPoints;
       return filters.stream().map(filter -> filter.compile().withUse(use)).toList();
     }
 

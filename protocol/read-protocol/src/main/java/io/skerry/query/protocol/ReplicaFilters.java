@@ -57,7 +57,8 @@ public record ReplicaFilters(String label) {
               together(points.filters()),
               points.timestampsFirst(),
               points.forRemoval(),
-              points.withSpellings());
+              points.withSpellings(),
+              points.withRollups());
     };
   }
 

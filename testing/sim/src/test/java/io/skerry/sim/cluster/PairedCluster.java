@@ -20,17 +20,22 @@ import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.Partitioner;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.RoutedRows;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.RetentionChange;
+import io.skerry.series.retention.RollupPeriods;
 import io.skerry.series.retention.Selector;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A calm simulated cluster that is partitioned by site, joins HA pairs, and answers PromQL. */
@@ -43,7 +48,12 @@ final class PairedCluster {
   final Operator operator;
 
   PairedCluster(long seed, int splitDepth, Consumer<SimCluster> beforeStart) {
-    var spec = new ClusterSpec("test", 2, List.of("site"), List.of(List.of("l1", "l2", "l3")));
+    this(seed, "site", splitDepth, beforeStart);
+  }
+
+  /** With another partition label, for which {@link #BY_SITE} is wrong. */
+  PairedCluster(long seed, String partitionBy, int splitDepth, Consumer<SimCluster> beforeStart) {
+    var spec = new ClusterSpec("test", 2, List.of(partitionBy), List.of(List.of("l1", "l2", "l3")));
     var shape = new Shape(3, 2, 1, 1, 2, 1, 0, 4 << 20, splitDepth);
     cluster = new SimCluster(seed, shape, LogSettings.defaults(), spec);
     world = cluster.world();
@@ -60,9 +70,26 @@ final class PairedCluster {
     operator.await(request, PATIENCE, reply -> !(reply instanceof AdminReply.Failed));
   }
 
+  /** Has every series kept raw for a period, and then as buckets for another. */
+  void keepRollups(long rawMillis, RollupPeriods.Kept buckets, long graceMillis) {
+    var change =
+        new RetentionChange(
+            Optional.empty(),
+            Optional.of(rawMillis),
+            false,
+            Optional.of(graceMillis),
+            false,
+            Optional.of(RollupPeriods.after(rawMillis, List.of(buckets))));
+    change(new AdminRequest.ChangeRetention(change, true, false));
+  }
+
   void write(BatchBuilder batch) {
+    write(partitioner -> RoutedRows.of(batch.build(), partitioner, "replica"));
+  }
+
+  void write(Function<Partitioner, RoutedRows> routed) {
     SimCluster.Gateway gateway = cluster.anyGateway().orElseThrow();
-    RoutedRows rows = RoutedRows.of(batch.build(), gateway.node().partitioner(), "replica");
+    RoutedRows rows = routed.apply(gateway.node().partitioner());
     List<WriteResult> results = new ArrayList<>();
     gateway.host().post(() -> gateway.node().write(rows, results::add));
     world.await("a write", PATIENCE, () -> results.contains(new WriteResult.Stored()));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.Slice;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.admin.AdminRequest.HoldRollups.Step;
 import io.skerry.lsm.FileStore;
 import io.skerry.promql.plan.PushDown;
 import io.skerry.promql.plan.Result;
@@ -22,7 +23,6 @@ import io.skerry.series.Points;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Cutoffs;
-import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.RollupPeriods;
 import io.skerry.sim.cluster.RevisionsModel.Cell;
 import io.skerry.sim.cluster.RevisionsModel.Row;
@@ -39,7 +39,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
@@ -150,6 +149,7 @@ final class RevisionsModelTest {
     backUp();
     assertThat(test.cachedSteps()).isPositive();
     assertThatRollupsKeepWhatShowed();
+    assertThatNoRollupComesBetweenARestoresRequests();
   }
 
   private void takeAStep() throws IOException {
@@ -274,23 +274,37 @@ final class RevisionsModelTest {
   }
 
   /** Afterwards a bill that starts from a rollup cannot be had at a lower revision. */
-  private void assertThatRollupsKeepWhatShowed() {
+  private void assertThatRollupsKeepWhatShowed() throws IOException {
     send(
         List.of(
             new Row(new Cell(5, LAST, 1, ""), ++counter),
             new Row(new Cell(5, MUCH_LATER, 0, ""), ++counter)));
-    var kept = List.of(new RollupPeriods.Kept(DAY / 4, 100 * DAY));
-    test.change(
-        new AdminRequest.ChangeRetention(
-            new RetentionChange(
-                Optional.empty(),
-                Optional.of(5 * DAY),
-                false,
-                Optional.of(1_000L),
-                false,
-                Optional.of(RollupPeriods.after(5 * DAY, kept))),
-            true,
-            false));
+    backUp();
+    keepRollupsFor(100);
+    awaitRollups();
+    assertThatThrownBy(() -> check(BILL, new Scope("meter='5'", _ -> true), 0))
+        .hasMessageContaining("which is rolled up");
+  }
+
+  /** Each change of the rule would have the raw points rolled up that have come so far. */
+  private void assertThatNoRollupComesBetweenARestoresRequests() {
+    test.delete(List.of(Matcher.metric("kwh")), 0, MUCH_LATER, "all");
+    model.delete(_ -> true);
+    test.change(new AdminRequest.HoldRollups(1, Step.BEGIN));
+    for (int request = 0; request < 3; request++) {
+      write(backedUp.subList(request * backedUp.size() / 3, (request + 1) * backedUp.size() / 3));
+      keepRollupsFor(101 + request);
+      test.world.runFor(Duration.ofMinutes(2));
+    }
+    test.change(new AdminRequest.HoldRollups(1, Step.END));
+    awaitRollups();
+  }
+
+  private void keepRollupsFor(int days) {
+    test.keepRollups(5 * DAY, new RollupPeriods.Kept(DAY / 4, days * DAY), 1_000);
+  }
+
+  private void awaitRollups() {
     test.operator.flush(PairedCluster.PATIENCE);
     for (int waits = 0; hasRawPoints(); waits++) {
       assertThat(waits).as("waits for rollups").isLessThan(60);
@@ -299,8 +313,6 @@ final class RevisionsModelTest {
     }
     check(SUM, EVERY_METER, RevisionMarks.HIGHEST);
     check(BILL, EVERY_METER, RevisionMarks.HIGHEST);
-    assertThatThrownBy(() -> check(BILL, new Scope("meter='5'", _ -> true), 0))
-        .hasMessageContaining("which is rolled up");
   }
 
   /** A limit that no gateway has refused passes over revisions only while those are raw. */

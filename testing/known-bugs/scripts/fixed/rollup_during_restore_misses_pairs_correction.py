@@ -1,7 +1,7 @@
 """`restore --match` brings a series back as it was (docs/backup.md), and a rollup keeps what showed.
 
 A deleted meter is restored from a backup of raw points, into rolled-up times. Its pair's samples and their correction travel in
-different requests, and the network holds the later ones until a changed rule has rolled up the first. The control changes it afterwards.
+different requests, and the network holds the later ones until a changed rule has rolled up the first, or has had 90 s to. The control changes it afterwards.
 """
 import http.client, http.server
 from lib import CONTROL, Cluster, bg, ms, until, verdict
@@ -25,7 +25,9 @@ class Network(http.server.BaseHTTPRequestHandler):
     def serve(self):
         body = self.rfile.read(int(self.headers.get('Content-Length', 0)))
         if '/import' in self.path and body:
-            assert CONTROL or not passed or roll_up()
+            if not CONTROL and len(passed) == 1:
+                assert keep('3y')
+                until(rolled_up, 90, 1)
             passed.append(len(body))
         connection = http.client.HTTPConnection('127.0.0.1', c.http('g1'))
         connection.request(self.command, self.path, body, dict(self.headers))
