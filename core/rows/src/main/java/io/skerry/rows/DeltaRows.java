@@ -3,6 +3,7 @@ package io.skerry.rows;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.function.IntPredicate;
 
@@ -37,7 +38,14 @@ public final class DeltaRows {
 
   static final long NANOS_PER_MILLI = 1_000_000;
 
-  private final ValueReader old = new ValueReader();
+  /** By the form of a step. */
+  private static final long[] UNITS = {0, NANOS_PER_MILLI, 1, 1};
+
+  private static final byte[] NO_TAGS = {};
+  private static final long[] NO_NUMBERS = {};
+  private static final int UNREAD = -1;
+
+  private final ValueReader whole = new ValueReader();
   private byte[] source = Slice.EMPTY.array();
   private int head;
   private int headsEnd;
@@ -47,8 +55,17 @@ public final class DeltaRows {
   private long nanos;
   private boolean changes;
 
-  /** Of the row's values, or of the row's before if they are changes. Negative for one value. */
+  /** Of the values of a row that has them whole. Negative for one value. */
   private int length;
+
+  /** Where the last such row's values start. */
+  private int wholeStart;
+
+  /** The values of the row before, which are read only once a row changes them. */
+  private byte[] tags = NO_TAGS;
+
+  private long[] numbers = NO_NUMBERS;
+  private int valueCount;
 
   /** A copy of the rows whose schema and key both have a number that passes the test. */
   public static Slice filter(Slice rows, IntPredicate test) {
@@ -79,15 +96,12 @@ public final class DeltaRows {
 
       @Override
       public Slice next() {
-        int from = 0;
+        values.reset();
         for (int bytes = 0; bytes < partBytes && row.next(); ) {
-          from = values.size();
+          int from = values.size();
           bytes += Long.BYTES + row.readValues(values);
           part.add(row.schema, row.key, row.nanos, values.array(), from, values.size());
         }
-        // The next row may be a change to the last.
-        values.reset();
-        values.write(values.array(), from, row.length);
         return part.finish();
       }
     };
@@ -106,9 +120,14 @@ public final class DeltaRows {
 
   public void reset(byte[] array, int offset, int bytes) {
     source = array;
-    head = offset;
-    int headBytes = bytes == 0 ? 0 : (int) readHeadNumber();
-    headsEnd = head + headBytes;
+    moveTo(offset, bytes);
+  }
+
+  /** Moves to before another part of the same array. */
+  public void moveTo(int offset, int bytes) {
+    long word = bytes == 0 ? 1 : Values.wordAt(source, offset);
+    head = offset + bytesOf(word);
+    headsEnd = head + (int) numberOf(word);
     value = headsEnd;
     key = 0;
     nanos = 0;
@@ -116,25 +135,41 @@ public final class DeltaRows {
 
   /** Moves to the next row, if there is one. */
   public boolean next() {
-    if (head >= headsEnd) {
+    int at = head;
+    if (at >= headsEnd) {
       return false;
     }
-    long flags = readHeadNumber();
+    long word = Values.wordAt(source, at);
+    long flags = numberOf(word);
+    at += bytesOf(word);
     key += (int) Bytes.unzigzag(flags >>> 3);
     int form = (int) (flags >>> 1) & 3;
+    word = Values.wordAt(source, at);
     if (form == WIDE_NANOS) {
-      nanos += Bytes.unzigzag(Bytes.getLong(source, head));
-      head += Long.BYTES;
-    } else if (form != NO_STEP) {
-      nanos += Bytes.unzigzag(readHeadNumber()) * (form == MILLIS ? NANOS_PER_MILLI : 1);
+      nanos += Bytes.unzigzag(word);
+      at += Long.BYTES;
+    } else {
+      // Whether there is a step could not be predicted.
+      nanos += Bytes.unzigzag(numberOf(word)) * UNITS[form];
+      at += bytesOf(word) & -form >> 31;
     }
     changes = (flags & 1) != 0;
-    if (!changes) {
-      long shape = readHeadNumber();
-      schema = (int) (shape >>> 1);
-      length = (shape & 1) == 0 ? -1 : (int) readHeadNumber();
-    }
+    head = changes ? at : readShape(at);
     return true;
+  }
+
+  private int readShape(int from) {
+    long word = Values.wordAt(source, from);
+    long shape = numberOf(word);
+    int at = from + bytesOf(word);
+    schema = (int) (shape >>> 1);
+    if ((shape & 1) == 0) {
+      length = -1;
+      return at;
+    }
+    word = Values.wordAt(source, at);
+    length = (int) numberOf(word);
+    return at + bytesOf(word);
   }
 
   public int schema() {
@@ -151,57 +186,68 @@ public final class DeltaRows {
 
   /**
    * Appends the row's {@link Values}, and returns their length. Call it for every row of a part or
-   * for none, with a writer that ends in the values of the row before.
+   * for none.
    */
   public int readValues(ByteWriter out) {
-    int start = out.size();
     if (changes) {
-      readChanges(out);
-    } else {
-      copy(length < 0 ? Values.headAndPayloadBytes(source[value]) : length, out);
+      return readChanges(out);
     }
-    length = out.size() - start;
-    return length;
+    int bytes = length < 0 ? Values.headAndPayloadBytes(source[value]) : length;
+    wholeStart = value;
+    valueCount = UNREAD;
+    copy(value, bytes, out);
+    value += bytes;
+    return bytes;
   }
 
-  private void readChanges(ByteWriter out) {
-    int room = Values.MAX_NUMBER_BYTES * length;
-    byte[] array = out.reserve(room);
+  private int readChanges(ByteWriter out) {
+    if (valueCount == UNREAD) {
+      readWholeRow();
+    }
     int start = out.size();
-    int at = start;
-    for (old.reset(array, start - length); old.position() < start; ) {
-      int tag = old.next();
-      long word = Values.wordAt(source, value);
-      if ((byte) word != 0) {
-        value += bytesOf(word);
-        at = Values.putNumber(array, at, tag, old.number() + Bytes.unzigzag(numberOf(word)));
-      } else {
-        out.setSize(at);
-        copyValue(out);
-        array = out.reserve(room);
-        at = out.size();
-      }
+    for (int index = 0; (index = addDifferences(index, out)) < valueCount; index++) {
+      whole.reset(source, value + 1);
+      tags[index] = (byte) whole.next();
+      numbers[index] = whole.number();
+      copy(value + 1, whole.position() - value - 1, out);
+      value = whole.position();
+    }
+    return out.size() - start;
+  }
+
+  /** Appends the values from an index on, and returns that of the first which is no difference. */
+  private int addDifferences(int first, ByteWriter out) {
+    int count = valueCount;
+    byte[] array = out.reserve(Values.MAX_NUMBER_BYTES * (count - first));
+    int at = out.size();
+    int from = value;
+    int index = first;
+    for (long word; index < count && (byte) (word = Values.wordAt(source, from)) != 0; index++) {
+      from += bytesOf(word);
+      numbers[index] += Bytes.unzigzag(numberOf(word));
+      at = Values.putNumber(array, at, tags[index], numbers[index]);
     }
     out.setSize(at);
+    value = from;
+    return index;
   }
 
-  private void copyValue(ByteWriter out) {
-    ValueReader whole = new ValueReader();
-    whole.reset(source, ++value);
-    whole.next();
-    copy(whole.position() - value, out);
+  private void readWholeRow() {
+    int count = 0;
+    for (whole.reset(source, wholeStart); whole.position() < value; count++) {
+      if (count == tags.length) {
+        tags = Arrays.copyOf(tags, 2 * count + Long.BYTES);
+        numbers = Arrays.copyOf(numbers, tags.length);
+      }
+      tags[count] = (byte) whole.next();
+      numbers[count] = whole.number();
+    }
+    valueCount = count;
   }
 
-  private void copy(int bytes, ByteWriter out) {
+  private void copy(int from, int bytes, ByteWriter out) {
     byte[] array = out.reserve(bytes + Bytes.SHORT_COPY);
-    out.setSize(Bytes.copyWithSlack(source, value, array, out.size(), bytes));
-    value += bytes;
-  }
-
-  private long readHeadNumber() {
-    long word = Values.wordAt(source, head);
-    head += bytesOf(word);
-    return numberOf(word);
+    out.setSize(Bytes.copyWithSlack(source, from, array, out.size(), bytes));
   }
 
   private static int bytesOf(long word) {
@@ -209,7 +255,7 @@ public final class DeltaRows {
   }
 
   private static long numberOf(long word) {
-    int unused = Long.SIZE - Byte.SIZE * bytesOf(word);
-    return word << unused >>> (unused + bytesOf(word));
+    int bytes = bytesOf(word);
+    return word >>> bytes & ~(-1L << 7 * bytes);
   }
 }

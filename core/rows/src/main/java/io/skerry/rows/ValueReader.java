@@ -61,6 +61,26 @@ public final class ValueReader {
     return next();
   }
 
+  /**
+   * Reads the next value of each of some rows, and moves their offsets on.
+   *
+   * @return a bit for each tag that occurs
+   */
+  public int readColumn(byte[] source, int[] offsets, int count, byte[] tags, long[] numbers) {
+    array = source;
+    int present = 0;
+    for (int row = 0; row < count; row++) {
+      position = offsets[row];
+      int found = next();
+      present |= 1 << found;
+      numbers[row] = number;
+      offsets[row] = position;
+      tags[row] = (byte) found;
+    }
+    array = Slice.EMPTY.array();
+    return present;
+  }
+
   private int skipString(int at) {
     position = at;
     next();

@@ -47,7 +47,7 @@ public final class Indexing {
   private final List<Volume> volumes;
   private final Ownership ownership;
   private final Set<String> listed = new HashSet<>();
-  private final List<FileInfo> undescribed;
+  private final List<FileInfo> undescribed = new ArrayList<>();
 
   /** The files of the volume that is being written. */
   private final List<String> described = new ArrayList<>();
@@ -70,11 +70,20 @@ public final class Indexing {
     files.forEach(file -> listed.add(file.name()));
     Set<String> known = new HashSet<>();
     volumes.forEach(volume -> known.addAll(volume.files()));
-    undescribed =
-        files.stream()
-            .filter(file -> !known.contains(file.name()) && opener.isUsable(file.name()))
-            .filter(file -> !file.provisional() || !isThin(file))
-            .toList();
+    files.stream()
+        .filter(file -> !known.contains(file.name()) && opener.isUsable(file.name()))
+        .filter(file -> !file.provisional() || !isThin(file))
+        .forEach(undescribed::add);
+  }
+
+  /**
+   * Leaves out the provisional ones among so many of the newest files. A merge is about to replace
+   * them, and describing a file costs more than flushing it did.
+   */
+  public Indexing sparingNewest(int count) {
+    List<FileInfo> newest = files.subList(Math.max(0, files.size() - count), files.size());
+    undescribed.removeIf(file -> file.provisional() && newest.contains(file));
+    return this;
   }
 
   private static boolean isThin(FileInfo file) {

@@ -57,6 +57,13 @@ final class VolumesTest {
   }
 
   @Test
+  void theNewestFilesWaitForTheirMerge() throws IOException {
+    assertThat(store.indexing(files, List.of(), Ownership.WHOLE).sparingNewest(2).run("some"))
+        .flatExtracting(Volume::files)
+        .containsExactly("f0", "f1", "f2", "f3");
+  }
+
+  @Test
   void aColdReadOfAnotherRegionsSeriesMakesOneRequest() {
     Selection other = Selection.of(Matcher.equal("meter", "other"));
     SeriesSnapshot view = coldView(Erasures.NONE);

@@ -27,6 +27,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -197,6 +199,35 @@ final class WriteBufferTest {
     long held = Heap.inUse() - before;
     assertThat((double) buffer.memoryBytes() / held).isBetween(0.9, 1.1);
     assertThat(buffer.memoryBytes() / 2_000_000).as("bytes a series").isLessThan(30);
+  }
+
+  @Test
+  void aFewWideValuesDoNotWidenTheirColumnsAndComeBack() throws IOException {
+    Random random = new Random(1);
+    var schema = Schema.of("m_", IntStream.range(100, 300).mapToObj(field -> "f" + field).toList());
+    var batch = new BatchBuilder();
+    Map<Long, Object> ofLastField = new TreeMap<>();
+    for (long time = 0; time < 5000; time++) {
+      Object[] values = new Object[200];
+      for (int field = 0; field < values.length; field++) {
+        values[field] =
+            switch (random.nextInt(100)) {
+              case 0 -> (Object) random.nextDouble();
+              case 1 -> random.nextLong();
+              default -> random.nextLong(-20, 20);
+            };
+      }
+      ofLastField.put(time, values[199]);
+      batch.row(schema, Keys.encode(Map.of()), time, values);
+    }
+    BufferSnapshot buffer = Fixtures.buffer(batch.build());
+
+    assertThat(buffer.memoryBytes() / 1e6).as("bytes a point").isLessThan(2.0);
+    Selection last = Selection.of(Matcher.metric("m_f299"));
+    var buffered = Model.read(store.view(List.of(), List.of(buffer), 0, () -> {}), last);
+    assertThat(buffered.values()).singleElement().isEqualTo(ofLastField);
+    List<FileInfo> files = List.of(store.flush(buffer, "file"));
+    assertThat(Model.read(store.view(files, List.of(), 0, () -> {}), last)).isEqualTo(buffered);
   }
 
   @Test

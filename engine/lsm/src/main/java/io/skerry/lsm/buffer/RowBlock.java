@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * Rows in columns: their times, their orders, and each field's tags and numbers as a {@link Column}
  * has them. A column keeps each entry as its distance from the least, in the fewest whole bytes
  * that all fit in, so any one is read with one load. Overwritten rows stay. Immutable.
+ *
+ * <p>A few wide values among narrow ones are <em>patches</em>, each a tag and a number, which lie
+ * before their column. Its lowest distances name them, from the nearest on.
  */
 final class RowBlock implements SortedRows {
   static final int ROWS_MAX = 1 << 14;
@@ -20,7 +23,9 @@ final class RowBlock implements SortedRows {
   static final int TIMES = 0;
   static final int ORDERS = 1;
 
-  /** A column's shape is its offset above its width. */
+  static final int PATCH_BYTES = 1 + Long.BYTES;
+
+  /** A column's shape is its offset, above its count of patches, above its width. */
   private static final int WIDTH_BITS = 4;
 
   private static final int CACHE_LINE_BYTES = 64;
@@ -55,8 +60,8 @@ final class RowBlock implements SortedRows {
     lastOrder = bounds.lastOrder;
   }
 
-  static long shape(int offset, int width) {
-    return (long) offset << WIDTH_BITS | width;
+  static long shape(int offset, int patches, int width) {
+    return (long) offset << Integer.SIZE | patches << WIDTH_BITS | width;
   }
 
   static int tagsOf(int field) {
@@ -123,24 +128,31 @@ final class RowBlock implements SortedRows {
     return (int) entry(ORDERS, row);
   }
 
-  int tag(int row, int field) {
-    return (int) entry(tagsOf(field), row);
-  }
-
-  /** A string's is its span in the block's text. */
-  long number(int row, int field) {
-    return entry(numbersOf(field), row);
-  }
-
+  /** A string's number is its span in the block's text. */
   @Override
   public void readValue(int row, int field, Column into, int index) {
-    int tag = tag(row, field);
-    long number = number(row, field);
+    int tag = (int) entry(tagsOf(field), row);
+    long number = entry(numbersOf(field), row);
     if (tag == Values.STRING && text != null) {
       into.setText(index, text, Column.textOffset(number), Column.textLength(number));
     } else {
       into.tags()[index] = (byte) tag;
       into.numbers()[index] = number;
+      patch(field, into, index, index + 1);
+    }
+  }
+
+  /** Puts the patches in the places of the entries that name them. */
+  void patch(int field, Column column, int from, int to) {
+    long shape = layout[2 * numbersOf(field) + 1];
+    int patches = patchesOf(shape);
+    for (int index = from; patches > 0 && index < to; index++) {
+      long distance = column.numbers()[index] - layout[2 * numbersOf(field)];
+      if (distance < patches) {
+        int at = offsetOf(shape) - PATCH_BYTES * ((int) distance + 1);
+        column.tags()[index] = bytes[at];
+        column.numbers()[index] = Bytes.getLong(bytes, at + 1);
+      }
     }
   }
 
@@ -159,20 +171,19 @@ final class RowBlock implements SortedRows {
     }
     unpack(numbersOf(field), from, to, 1, into.numbers(), first);
     byte[] tags = into.tags();
-    int least = (int) layout[2 * tagsOf(field)];
     long shape = layout[2 * tagsOf(field) + 1];
     if (widthOf(shape) == 0) {
-      Arrays.fill(tags, first, first + to - from, (byte) least);
-      return;
+      Arrays.fill(tags, first, first + to - from, (byte) layout[2 * tagsOf(field)]);
+    } else {
+      System.arraycopy(bytes, offsetOf(shape) + from, tags, first, to - from);
     }
-    for (int row = from, at = first; row < to; row++) {
-      tags[at++] = (byte) (least + bytes[offsetOf(shape) + row]);
-    }
+    patch(field, into, first, first + to - from);
   }
 
   /** Appends those of some rows that lie in an inclusive range. It must have no text. */
   void appendWithin(int from, int to, int field, long fromNanos, long toNanos, Column into) {
-    int index = into.extend(to - from);
+    int first = into.extend(to - from);
+    int index = first;
     long[] times = into.times();
     long[] numbers = into.numbers();
     byte[] tags = into.tags();
@@ -191,6 +202,7 @@ final class RowBlock implements SortedRows {
       }
     }
     into.truncate(index);
+    patch(field, into, first, index);
   }
 
   /** Brings a row's time and first value into the cache. The caller must keep the result. */
@@ -244,7 +256,11 @@ final class RowBlock implements SortedRows {
   }
 
   private static int offsetOf(long shape) {
-    return (int) (shape >>> WIDTH_BITS);
+    return (int) (shape >>> Integer.SIZE);
+  }
+
+  private static int patchesOf(long shape) {
+    return (int) shape >>> WIDTH_BITS;
   }
 
   private static int widthOf(long shape) {

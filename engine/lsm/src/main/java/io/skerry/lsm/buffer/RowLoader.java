@@ -7,29 +7,38 @@ import io.skerry.rows.DeltaRows;
 import java.util.function.IntUnaryOperator;
 
 /**
- * Moves numbered rows into a {@link RowTable} a group at a time. A row's look-up is two cache
- * misses in a chain, and doing each step for the whole group lets the misses overlap. There is one
- * loader for each thread rather than for each buffer, so that its own arrays stay cached.
+ * Moves numbered rows into a {@link RowTable} a group at a time. A row's look-up is a cache miss or
+ * two, and doing each step for the whole group lets the misses overlap. There is one loader for
+ * each thread rather than for each buffer, so that its own arrays stay cached.
  */
 final class RowLoader {
-  private static final int GROUP_ROWS = 64;
+  private static final int GROUP_ROWS = 128;
   private static final int GROUP_BYTES = 16 << 10;
   private static final ThreadLocal<RowLoader> OF_THREAD = ThreadLocal.withInitial(RowLoader::new);
 
-  private final DeltaRows rows = new DeltaRows();
   private ByteWriter values = new ByteWriter();
   private final int[] keys = new int[GROUP_ROWS];
   private final int[] schemas = new int[GROUP_ROWS];
-  private final int[] ownSchemas = new int[GROUP_ROWS];
   private final long[] nanos = new long[GROUP_ROWS];
-  private final int[] valueOffsets = new int[GROUP_ROWS];
-  private final int[] valueLengths = new int[GROUP_ROWS];
+
+  /** Each row's values end where the next one's start. */
+  private final int[] valueStarts = new int[GROUP_ROWS + 1];
+
+  private final int[] groups = new int[GROUP_ROWS];
+  private final int[] slots = new int[GROUP_ROWS];
+
+  /** The rows that are not of their key's first stream, and what is known of each. */
+  private final int[] others = new int[GROUP_ROWS];
+
+  private final int[] ownSchemas = new int[GROUP_ROWS];
+  private final int[] guesses = new int[GROUP_ROWS];
 
   /** Those of the rows that begin a stream, whose text is then read. */
   private final int[] freshKeys = new int[GROUP_ROWS];
 
-  /** The last is a sum that keeps the warming reads from being dropped. */
-  private final int[] guesses = new int[GROUP_ROWS + 1];
+  /** Keeps the warming reads from being dropped. */
+  @SuppressWarnings("unused")
+  private int touched;
 
   private int count;
 
@@ -37,78 +46,99 @@ final class RowLoader {
 
   static void loadPart(RowTable table, IntUnaryOperator numbers, Slice part) {
     RowLoader loader = OF_THREAD.get();
-    loader.read(table, numbers, part.array(), part.offset(), part.length());
+    var rows = new DeltaRows();
+    rows.reset(part.array(), part.offset(), part.length());
+    loader.read(table, numbers, rows);
     loader.finish(table, numbers);
   }
 
   /** Loads parts that each follow their length as a varint. */
   static void loadParts(RowTable table, IntUnaryOperator numbers, Slice parts) {
     RowLoader loader = OF_THREAD.get();
+    var rows = new DeltaRows();
+    rows.reset(parts.array(), 0, 0);
     for (ByteReader in = new ByteReader(parts); in.hasRemaining(); ) {
       int length = in.readVarInt();
-      loader.read(table, numbers, parts.array(), in.skip(length), length);
+      rows.moveTo(in.skip(length), length);
+      loader.read(table, numbers, rows);
     }
     loader.finish(table, numbers);
   }
 
-  private void read(
-      RowTable table, IntUnaryOperator numbers, byte[] source, int offset, int length) {
-    for (rows.reset(source, offset, length); rows.next(); ) {
-      keys[count] = rows.key();
-      schemas[count] = rows.schema();
-      nanos[count] = rows.nanos();
-      valueOffsets[count] = values.size();
-      valueLengths[count] = rows.readValues(values);
-      if (++count == GROUP_ROWS || values.size() >= GROUP_BYTES) {
-        int last = count - 1;
-        addGroup(table, numbers);
-        // The next row may be a change to this one.
-        values.reset();
-        values.write(values.array(), valueOffsets[last], valueLengths[last]);
-      }
+  private void read(RowTable table, IntUnaryOperator numbers, DeltaRows rows) {
+    while (fill(rows)) {
+      addGroup(table, numbers);
     }
+  }
+
+  /** Returns whether the group is full. */
+  private boolean fill(DeltaRows rows) {
+    ByteWriter out = values;
+    int row = count;
+    while (row < GROUP_ROWS && out.size() < GROUP_BYTES && rows.next()) {
+      keys[row] = rows.key();
+      schemas[row] = rows.schema();
+      nanos[row] = rows.nanos();
+      rows.readValues(out);
+      valueStarts[++row] = out.size();
+    }
+    count = row;
+    return row == GROUP_ROWS || out.size() >= GROUP_BYTES;
   }
 
   private void finish(RowTable table, IntUnaryOperator numbers) {
     addGroup(table, numbers);
-    rows.reset(Slice.EMPTY.array(), 0, 0);
-    values = values.array().length > 4 * GROUP_BYTES ? new ByteWriter() : values;
-    values.reset();
+    if (values.array().length > 4 * GROUP_BYTES) {
+      values = new ByteWriter();
+    }
   }
 
   private void addGroup(RowTable table, IntUnaryOperator numbers) {
     int size = count;
     count = 0;
-    StreamIndex index = table.streams();
-    for (int row = 0; row < size; row++) {
-      keys[row] = numbers.applyAsInt(keys[row]);
-    }
-    for (int row = 0; row < size; row++) {
-      schemas[row] = numbers.applyAsInt(schemas[row]);
-      ownSchemas[row] = table.ownSchema(schemas[row]);
-    }
-    int sum = 0;
-    for (int row = 0; row < size; row++) {
-      sum += index.touch(keys[row], ownSchemas[row]);
-    }
-    for (int row = 0; row < size; row++) {
-      guesses[row] = index.guess(keys[row], ownSchemas[row]);
-    }
-    int fresh = 0;
-    for (int row = 0; row < size; row++) {
-      if (guesses[row] == StreamIndex.NONE) {
-        freshKeys[fresh++] = keys[row];
-      } else {
-        sum += table.touch(guesses[row]);
+    values.reset();
+    if (!numbers.equals(IntUnaryOperator.identity())) {
+      for (int row = 0; row < size; row++) {
+        keys[row] = numbers.applyAsInt(keys[row]);
+        schemas[row] = numbers.applyAsInt(schemas[row]);
       }
     }
-    guesses[GROUP_ROWS] = sum + table.touchKeys(freshKeys, fresh);
-    for (int row = 0; row < size; row++) {
-      int stream = index.find(keys[row], ownSchemas[row], guesses[row]);
+    int left = table.firstStreams().find(keys, schemas, size, groups, slots, others);
+    if (left > 0) {
+      findOthers(table, left);
+    }
+    table.add(groups, slots, nanos, values.array(), valueStarts, size);
+  }
+
+  private void findOthers(RowTable table, int size) {
+    StreamIndex index = table.streams();
+    for (int at = 0; at < size; at++) {
+      ownSchemas[at] = table.ownSchema(schemas[others[at]]);
+    }
+    int sum = 0;
+    for (int at = 0; at < size; at++) {
+      sum += index.touch(keys[others[at]], ownSchemas[at]);
+    }
+    for (int at = 0; at < size; at++) {
+      guesses[at] = index.guess(keys[others[at]], ownSchemas[at]);
+    }
+    int fresh = 0;
+    for (int at = 0; at < size; at++) {
+      if (guesses[at] == StreamIndex.NONE) {
+        freshKeys[fresh++] = keys[others[at]];
+      } else {
+        sum += Streams.slot(index.records(), guesses[at]);
+      }
+    }
+    touched = sum + table.touchKeys(freshKeys, fresh);
+    for (int at = 0; at < size; at++) {
+      int row = others[at];
+      int stream = index.find(keys[row], ownSchemas[at], guesses[at]);
       if (stream == StreamIndex.NONE) {
         stream = table.stream(keys[row], schemas[row]);
       }
-      table.add(stream, nanos[row], values.array(), valueOffsets[row], valueLengths[row]);
+      groups[row] = Streams.group(index.records(), stream);
+      slots[row] = Streams.slot(index.records(), stream);
     }
   }
 }

@@ -151,7 +151,7 @@ final class StreamIndex {
    * The capacity for a full array. Room that an index leaves unused is taken from rows, and a
    * buffer with few rows for each key makes files that are mostly keys. So arrays grow slowly.
    */
-  private static int grown(int count) {
+  static int grown(int count) {
     return count + 2 + count / 4;
   }
 

@@ -99,6 +99,18 @@ public final class Column {
     return text;
   }
 
+  /** A bit for each tag that occurs. */
+  public static int tagsPresent(byte[] tags, int from, int to) {
+    if (from < to && Arrays.equals(tags, from, to - 1, tags, from + 1, to)) {
+      return 1 << tags[from];
+    }
+    int present = 0;
+    for (int index = from; index < to; index++) {
+      present |= 1 << tags[index];
+    }
+    return present;
+  }
+
   public static long textSpan(int offset, int length) {
     return (long) offset << Integer.SIZE | length;
   }

@@ -55,7 +55,7 @@ public final class ValueDecoder {
     for (int index = 0; index < count; index++) {
       tags[from + index] = checked(sequence[index]);
     }
-    for (int left = ValueEncoder.tagsPresent(tags, from, to); left != 0; left &= left - 1) {
+    for (int left = Column.tagsPresent(tags, from, to); left != 0; left &= left - 1) {
       int tag = Integer.numberOfTrailingZeros(left);
       int found = 0;
       for (int index = from; index < to; index++) {

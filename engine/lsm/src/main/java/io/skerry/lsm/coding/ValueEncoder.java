@@ -51,7 +51,7 @@ final class ValueEncoder implements ChunkEncoder {
   int unifyScales(Column column, int from, int count) {
     byte[] tags = column.tags();
     int to = from + count;
-    int present = tagsPresent(tags, from, to);
+    int present = Column.tagsPresent(tags, from, to);
     int scales = present & ((1 << Values.INTEGER) - 1);
     return Integer.bitCount(scales) > 1
         ? rescale(column, from, to, commonScale(tags, from, to, scales))
@@ -81,15 +81,6 @@ final class ValueEncoder implements ChunkEncoder {
       }
       writeSequence(tag, sequence, 0, found, column, out);
     }
-  }
-
-  /** A bit for each tag that occurs. */
-  static int tagsPresent(byte[] tags, int from, int to) {
-    int present = 0;
-    for (int index = from; index < to; index++) {
-      present |= 1 << tags[index];
-    }
-    return present;
   }
 
   /** The finest scale, unless a few much finer values are cheaper to keep apart. */

@@ -25,7 +25,8 @@ record Indexer(Services services) {
     return services
         .files()
         .indexing(
-            manifest.files(), manifest.volumes(), services.lineage().ownership(region.region()));
+            manifest.files(), manifest.volumes(), services.lineage().ownership(region.region()))
+        .sparingNewest(services.settings().lsm().mergeFiles());
   }
 
   /** Starts a step, under the caller's right to rewrite, or returns false if none is due. */
