@@ -217,7 +217,11 @@ final class WriteBufferTest {
               default -> random.nextLong(-20, 20);
             };
       }
-      ofLastField.put(time, values[199]);
+      ofLastField.put(
+          time,
+          values[199] instanceof Double wide
+              ? new Model.FloatBits(Double.doubleToRawLongBits(wide))
+              : values[199]);
       batch.row(schema, Keys.encode(Map.of()), time, values);
     }
     BufferSnapshot buffer = Fixtures.buffer(batch.build());
