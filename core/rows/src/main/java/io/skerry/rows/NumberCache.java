@@ -166,43 +166,95 @@ public final class NumberCache {
   }
 
   /** Pulls a text's slot and the next two into the processor's cache, if the result is kept. */
-  public long warm(long low) {
+  private long warm(long low) {
     Segment segment = segments[segmentOf(low)];
     int at = segment.first(low);
     long[] words = segment.words;
     return words[at] + words[at + LINE_WORDS];
   }
 
-  /** The entry of a text that has this home, or {@link #UNKNOWN}. */
-  public long find(long low, long high, int home) {
-    Segment segment = segments[segmentOf(low)];
-    long[] words = segment.words;
-    long top = top(high, home);
-    for (int at = segment.first(low); ; at = segment.next(at)) {
-      long entry = words[at + ENTRY];
-      if (entry == UNKNOWN
-          || ((words[at + CHECK] ^ top ^ entry) == low && words[at + TOP] == top)) {
-        return entry;
-      }
+  /**
+   * Fetches what {@link #find} reads first, and must come just before it. The fewer instructions
+   * lie between two of these reads, the more of them overlap.
+   */
+  public void warm(Searches searches) {
+    long[][] tables = searches.tables;
+    int[] firstSlots = searches.firstSlots;
+    for (int search = 0; search < searches.count; search++) {
+      long low = searches.lows[search];
+      Segment segment = segments[segmentOf(low)];
+      tables[search] = segment.words;
+      firstSlots[search] = segment.first(low);
     }
+    long sum = 0;
+    for (int search = 0; search < searches.count; search++) {
+      sum += tables[search][firstSlots[search]] + tables[search][firstSlots[search] + LINE_WORDS];
+    }
+    searches.warmed = sum;
   }
 
-  /** Says whether it knows the key with a hash, and if so fills in the rest of its digest. */
-  public boolean find(long low, long high, KeyDigest key) {
+  /**
+   * Gives each search its entry and home. Nine in ten end within three slots, which are read with
+   * no branch. The others then fetch their next slots together.
+   */
+  public void find(Searches searches) {
+    int longer = 0;
+    for (int search = 0; search < searches.count; search++) {
+      long low = searches.lows[search];
+      long high = searches.highs[search];
+      long[] words = searches.tables[search];
+      int at = searches.firstSlots[search];
+      long entryA = words[at + ENTRY];
+      long topA = words[at + TOP];
+      long isA = same(words[at + CHECK], topA, entryA, low, high);
+      long entryB = words[at + SLOT_WORDS + ENTRY];
+      long topB = words[at + SLOT_WORDS + TOP];
+      long isB = same(words[at + SLOT_WORDS + CHECK], topB, entryB, low, high);
+      long entryC = words[at + 2 * SLOT_WORDS + ENTRY];
+      long topC = words[at + 2 * SLOT_WORDS + TOP];
+      long isC = same(words[at + 2 * SLOT_WORDS + CHECK], topC, entryC, low, high);
+      // A text is in at most one slot of an array.
+      long entry = (entryA & isA) | (entryB & isB) | (entryC & isC);
+      searches.entries[search] = entry;
+      searches.homes[search] = (int) ((topA & isA) | (topB & isB) | (topC & isC));
+      searches.longer[longer] = search;
+      longer += Long.numberOfLeadingZeros(entry) / Long.SIZE;
+    }
+    long sum = 0;
+    for (int index = 0; index < longer; index++) {
+      long[] words = searches.tables[searches.longer[index]];
+      int at = searches.firstSlots[searches.longer[index]];
+      sum += words[Math.min(at + 2 * LINE_WORDS, words.length - 1)];
+    }
+    searches.warmed = sum;
+    for (int index = 0; index < longer; index++) {
+      findInAnySlot(searches, searches.longer[index]);
+    }
+    // An idle thread must not keep alive what has been dropped.
+    Arrays.fill(searches.tables, 0, searches.count, null);
+  }
+
+  private void findInAnySlot(Searches searches, int search) {
+    long low = searches.lows[search];
     Segment segment = segments[segmentOf(low)];
     long[] words = segment.words;
     for (int at = segment.first(low); ; at = segment.next(at)) {
       long entry = words[at + ENTRY];
       long top = words[at + TOP];
       if (entry == UNKNOWN) {
-        return false;
-      } else if ((words[at + CHECK] ^ top ^ entry) == low && (top ^ high) >>> Integer.SIZE == 0) {
-        key.setHash(low, high, keyLength(entry));
-        key.partition = (int) top;
-        key.entry = entry;
-        return true;
+        return;
+      } else if (same(words[at + CHECK], top, entry, low, searches.highs[search]) != 0) {
+        searches.entries[search] = entry;
+        searches.homes[search] = (int) top;
+        return;
       }
     }
+  }
+
+  /** All ones if a slot's words are whole and are of the text with this hash, and otherwise 0. */
+  private static long same(long check, long top, long entry, long low, long high) {
+    long difference = (check ^ top ^ entry ^ low) | (top ^ high) >>> Integer.SIZE;
+    return (~difference & (difference - 1)) >> (Long.SIZE - 1);
   }
 
   /**

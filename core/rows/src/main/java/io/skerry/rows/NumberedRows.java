@@ -41,8 +41,21 @@ public final class NumberedRows {
     return at + stepBytes;
   }
 
-  /** An unsigned varint, with no branch on its size. It overwrites eight bytes. */
+  /**
+   * An unsigned varint, with no branch between the usual sizes. It overwrites up to eight bytes.
+   */
   public static int putVarInt(byte[] out, int at, int value) {
+    if (value >>> 21 != 0) {
+      return putLongVarInt(out, at, value);
+    }
+    int second = (0x7F - value) >>> 31;
+    int third = (0x3FFF - value) >>> 31;
+    int bits = value + (value & (-1 << 7));
+    Bytes.putInt(out, at, bits + (bits & (-1 << 15)) + (second << 7) + (third << 15));
+    return at + 1 + second + third;
+  }
+
+  private static int putLongVarInt(byte[] out, int at, int value) {
     long bits = Integer.toUnsignedLong(value);
     int bytes = Bytes.varLongSize(bits);
     // Each step moves all higher groups of seven bits up by one.

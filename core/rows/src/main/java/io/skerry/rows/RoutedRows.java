@@ -28,6 +28,9 @@ public final class RoutedRows {
 
   static final int WORDS = 5;
 
+  /** In the second word: the row has the same copy of its key as the one before it. */
+  static final long SHARES_KEY = 1L << Rows.KEY_BITS;
+
   /** Follows the last row's bytes, so that they can be read by whole words. */
   static final int SLACK_BYTES = 32;
 
@@ -45,6 +48,10 @@ public final class RoutedRows {
   static final long[] NO_ENTRIES = {};
 
   private final byte[] bodies;
+
+  /** Holds the keys that are as they were sent. It is the request's own body, or the bodies. */
+  private final byte[] sent;
+
   private final long[] words;
   private final int[] schemaIndexes;
   private final long[] entries;
@@ -61,6 +68,7 @@ public final class RoutedRows {
 
   RoutedRows(
       byte[] bodies,
+      byte[] sent,
       long[] words,
       int[] schemaIndexes,
       long[] entries,
@@ -73,6 +81,7 @@ public final class RoutedRows {
       int batchBytesMax) {
     this.batchBytesMax = batchBytesMax;
     this.bodies = bodies;
+    this.sent = sent;
     this.words = words;
     this.schemaIndexes = schemaIndexes;
     this.entries = entries;
@@ -113,7 +122,7 @@ public final class RoutedRows {
    */
   public long heapBytes() {
     long heap = bodies.length + keyHeapBytes + (long) HEAP_PER_ROW * count();
-    heap += (long) Long.BYTES * entries.length;
+    heap += (long) Long.BYTES * entries.length + (sent == bodies ? 0 : sent.length);
     for (Schema schema : schemas) {
       heap += HEAP_PER_SCHEMA + schema.bytes().length();
     }
@@ -140,7 +149,7 @@ public final class RoutedRows {
 
   /** This may cost as much as parsing the row did. */
   public Slice key(int row) {
-    Slice text = new Slice(bodies, textOffset(row), textLength(row));
+    Slice text = new Slice(texts(row), textOffset(row), textLength(row));
     return sentLength(row) == 0 ? text : keyOfSent.apply(text);
   }
 
@@ -148,9 +157,10 @@ public final class RoutedRows {
   public int warm(int row) {
     int text = textOffset(row);
     int length = textLength(row);
-    return bodies[text]
-        + bodies[text + length / 2]
-        + bodies[text + length]
+    byte[] texts = texts(row);
+    return texts[text]
+        + texts[text + length / 2]
+        + texts[text + length]
         + bodies[valuesOffset(row)];
   }
 
@@ -216,7 +226,7 @@ public final class RoutedRows {
 
   /** The size of a row's body. A key counts for little if the row before this one shares it. */
   public int bytes(int row) {
-    return bytes(keyLength(row), row > 0 && shareText(row - 1, row), valuesLength(row));
+    return bytes(keyLength(row), (words[WORDS * row + HIGH] & SHARES_KEY) != 0, valuesLength(row));
   }
 
   static int bytes(int keyLength, boolean shared, int valuesLength) {
@@ -230,7 +240,8 @@ public final class RoutedRows {
    * together. Rows mostly share their schemas, so one of ordinary size adds nothing to the body.
    */
   public int weight(int row) {
-    return Math.max(bytes(row), schema(row).bytes().length() - bytes(row));
+    int body = bytes(row);
+    return Math.max(body, schema(row).bytes().length() - body);
   }
 
   /** The size of a row with its schema spelled out. It takes no more in a frame or an entry. */
@@ -240,7 +251,7 @@ public final class RoutedRows {
 
   /** The same rows, of which a region's may be stored as several batches if they pass a size. */
   public RoutedRows divisiblePast(int spelledBytes) {
-    return with(bodies, words, schemaIndexes, spelledBytes);
+    return with(bodies, sent, words, schemaIndexes, spelledBytes);
   }
 
   /** The {@link #spelledBytes} up to which a region's rows must stay one batch. */
@@ -254,7 +265,7 @@ public final class RoutedRows {
     for (int row = -1; (row = rows.nextSetBit(row + 1)) >= 0; ) {
       changed[WORDS * row + NANOS] = nanosOfRow.applyAsLong(row);
     }
-    return with(bodies, changed, schemaIndexes, batchBytesMax);
+    return with(bodies, sent, changed, schemaIndexes, batchBytesMax);
   }
 
   /** A copy of some rows, by ascending index. It keeps the whole request's points and bytes. */
@@ -269,22 +280,26 @@ public final class RoutedRows {
       int row = rows[index];
       if (!repeatsText(rows, index)) {
         text = end;
-        System.arraycopy(bodies, textOffset(row), kept, text, textLength(row));
+        System.arraycopy(texts(row), textOffset(row), kept, text, textLength(row));
         end += textLength(row);
       }
       System.arraycopy(bodies, valuesOffset(row), kept, end, valuesLength(row));
       System.arraycopy(words, WORDS * row, keptWords, WORDS * index, WORDS);
+      keptWords[WORDS * index + HIGH] &= ~SHARES_KEY;
+      keptWords[WORDS * index + HIGH] |= repeatsText(rows, index) ? SHARES_KEY : 0;
       keptWords[WORDS * index + TEXT] += (long) (text - textOffset(row)) << Integer.SIZE;
       keptWords[WORDS * index + VALUES] += (long) (end - valuesOffset(row)) << Integer.SIZE;
       end += valuesLength(row);
     }
     int[] keptSchemas = Arrays.stream(rows).map(row -> schemaIndexes[row]).toArray();
-    return with(kept, keptWords, keptSchemas, batchBytesMax);
+    return with(kept, kept, keptWords, keptSchemas, batchBytesMax);
   }
 
-  private RoutedRows with(byte[] newBodies, long[] newWords, int[] indexes, int batchBytes) {
+  private RoutedRows with(
+      byte[] newBodies, byte[] newSent, long[] newWords, int[] indexes, int batchBytes) {
     return new RoutedRows(
         newBodies,
+        newSent,
         newWords,
         indexes,
         NO_ENTRIES,
@@ -302,7 +317,13 @@ public final class RoutedRows {
   }
 
   private boolean shareText(int row, int other) {
-    return textOffset(row) == textOffset(other) && textLength(row) == textLength(other);
+    return textOffset(row) == textOffset(other)
+        && textLength(row) == textLength(other)
+        && sentLength(row) == sentLength(other);
+  }
+
+  private byte[] texts(int row) {
+    return sentLength(row) == 0 ? bodies : sent;
   }
 
   private int textOffset(int row) {

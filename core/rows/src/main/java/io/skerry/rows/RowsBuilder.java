@@ -34,7 +34,6 @@ public final class RowsBuilder {
   private long[] words = new long[16 * RoutedRows.WORDS];
   private int[] schemaIndexes = new int[16];
   private long[] entries = new long[16];
-  private boolean anyEntry;
   private Schema[] schemas = new Schema[16];
   private int count;
   private int schemaCount;
@@ -42,6 +41,9 @@ public final class RowsBuilder {
   private long bytes;
   private long namesBytes;
   private long schemaHeapBytes;
+
+  /** Of the keys that are left where they were sent. */
+  private int sentBytes;
 
   // The key of the next rows.
   private final KeyDigest key = new KeyDigest();
@@ -129,21 +131,44 @@ public final class RowsBuilder {
   }
 
   /**
-   * Takes in a key that was written at {@link #end} in the form in which it was sent. That has from
-   * one to {@link Rows#MAX_KEY_BYTES} bytes.
+   * Takes in a key that stays in the request's body, in the form in which it was sent. That has
+   * from one to {@link Rows#MAX_KEY_BYTES} bytes.
    *
    * @param known what a {@link NumberCache} has of it
    */
-  public void addSentKey(int length, KeyDigest known) {
-    textOffset = bodies.size();
+  public void addSentKey(int offset, int length, KeyDigest known) {
+    textOffset = offset;
     sentLength = length;
     rowsOfKey = 0;
-    bodies.setSize(textOffset + length);
+    sentBytes += length;
     key.low = known.low;
     key.high = known.high;
     key.partition = known.partition;
     key.entry = known.entry;
-    anyEntry = true;
+  }
+
+  /**
+   * Adds a row of one float, whose key is as in {@link #addSentKey} and is shared with no other. A
+   * new key must follow.
+   */
+  public void addSample(
+      Searches found, int search, int offset, int length, Schema schema, long nanos, long bits) {
+    int values = bodies.size();
+    int end = Values.putSentBits(bodies.reserve(Values.MAX_NUMBER_BYTES), values, bits);
+    long entry = found.entry(search);
+    long high = (found.high(search) & Digests.HASH_MASK) | NumberCache.keyLength(entry);
+    putRow(
+        found.low(search),
+        high,
+        entry,
+        word(offset, found.home(search)),
+        length,
+        schema,
+        nanos,
+        end - values);
+    sentBytes += length;
+    points++;
+    rowsOfKey = 0;
   }
 
   /** The digest of the key that was added last. */
@@ -153,22 +178,38 @@ public final class RowsBuilder {
 
   /** Takes in the values that were written at {@link #end}, as a row with the last key. */
   public void addRow(Schema schema, int values, long nanos, int length) {
+    long high = key.high | (rowsOfKey++ > 0 ? RoutedRows.SHARES_KEY : 0);
+    putRow(
+        key.low,
+        high,
+        key.entry,
+        word(textOffset, key.partition),
+        sentLength,
+        schema,
+        nanos,
+        length);
+    points += values;
+  }
+
+  private void putRow(
+      long low, long high, long entry, long text, int sent, Schema schema, long nanos, int length) {
     if (count == schemaIndexes.length) {
       resize(count + (count < KEPT_ROWS ? count : count / 4));
     }
     int offset = bodies.size();
     long[] out = words;
     int at = RoutedRows.WORDS * count;
-    out[at + RoutedRows.LOW] = key.low;
-    out[at + RoutedRows.HIGH] = key.high;
+    out[at + RoutedRows.LOW] = low;
+    out[at + RoutedRows.HIGH] = high;
     out[at + RoutedRows.NANOS] = nanos;
-    out[at + RoutedRows.TEXT] = word(textOffset, key.partition);
-    out[at + RoutedRows.VALUES] = word(offset, length << Rows.KEY_BITS | sentLength);
-    entries[count] = key.entry;
+    out[at + RoutedRows.TEXT] = text;
+    out[at + RoutedRows.VALUES] = word(offset, length << Rows.KEY_BITS | sent);
+    entries[count] = entry;
     schemaIndexes[count++] = indexOf(schema);
     bodies.setSize(offset + length);
-    points += values;
-    bytes += RoutedRows.bytes(key.length(), rowsOfKey++ > 0, length);
+    bytes +=
+        RoutedRows.bytes(
+            (int) high & Rows.MAX_KEY_BYTES, (high & RoutedRows.SHARES_KEY) != 0, length);
     namesBytes += RoutedRows.FRAMING_BYTES + schema.bytes().length();
   }
 
@@ -210,8 +251,9 @@ public final class RowsBuilder {
   /** The {@link RoutedRows#heapBytes} of the rows so far. */
   public long heapBytes() {
     return bodies.size()
+        + sentBytes
         + keyHeapBytes()
-        + (long) (RoutedRows.HEAP_PER_ROW + (anyEntry ? Long.BYTES : 0)) * count
+        + (long) (RoutedRows.HEAP_PER_ROW + (sentBytes > 0 ? Long.BYTES : 0)) * count
         + schemaHeapBytes;
   }
 
@@ -221,27 +263,50 @@ public final class RowsBuilder {
 
   /** For rows that had no {@link #addSentKey}. */
   public RoutedRows build() {
-    return take(abridged == null ? UnaryOperator.identity() : abridged.expander());
+    return take(null, abridged == null ? UnaryOperator.identity() : abridged.expander());
   }
 
   /**
    * Must be followed by {@link #reset} before the next use.
    *
+   * @param body has the keys that are as they were sent, and some slack. It must never change
    * @param parse makes a key, in a new array, of its text as it was sent. Any thread may call it
    */
-  public RoutedRows build(UnaryOperator<Slice> parse) {
+  public RoutedRows build(byte[] body, UnaryOperator<Slice> parse) {
+    boolean keepsBody = sentBytes > body.length / 2;
+    if (!keepsBody && sentBytes > 0) {
+      copySentKeys(body);
+    }
     byte[] label = replicaLabel;
     return take(
+        keepsBody ? body : null,
         label.length == 0 ? parse : sent -> ReplicaMarks.replaceLabel(label, parse.apply(sent)));
   }
 
-  private RoutedRows take(UnaryOperator<Slice> keyOfText) {
+  /** So that a few keys do not keep a large body alive. */
+  private void copySentKeys(byte[] body) {
+    for (int at = 0, copy = 0; at < RoutedRows.WORDS * count; at += RoutedRows.WORDS) {
+      int length = (int) words[at + RoutedRows.VALUES] & Rows.MAX_KEY_BYTES;
+      long text = words[at + RoutedRows.TEXT];
+      if (length > 0) {
+        if ((words[at + RoutedRows.HIGH] & RoutedRows.SHARES_KEY) == 0) {
+          copy = bodies.size();
+          bodies.write(body, (int) (text >>> Integer.SIZE), length);
+        }
+        words[at + RoutedRows.TEXT] = word(copy, (int) text);
+      }
+    }
+  }
+
+  private RoutedRows take(byte @Nullable [] body, UnaryOperator<Slice> keyOfText) {
+    byte[] kept = Arrays.copyOf(bodies.array(), bodies.size() + RoutedRows.SLACK_BYTES);
     RoutedRows rows =
         new RoutedRows(
-            Arrays.copyOf(bodies.array(), bodies.size() + RoutedRows.SLACK_BYTES),
+            kept,
+            body == null ? kept : body,
             Arrays.copyOf(words, RoutedRows.WORDS * count),
             Arrays.copyOf(schemaIndexes, count),
-            anyEntry ? Arrays.copyOf(entries, count) : RoutedRows.NO_ENTRIES,
+            sentBytes > 0 ? Arrays.copyOf(entries, count) : RoutedRows.NO_ENTRIES,
             Arrays.copyOf(schemas, schemaCount),
             points,
             bytes,
@@ -263,7 +328,7 @@ public final class RowsBuilder {
     bodies.reset();
     abridged = null;
     Arrays.fill(schemas, 0, schemaCount, null);
-    anyEntry = false;
+    sentBytes = 0;
     count = 0;
     schemaCount = 0;
     points = 0;

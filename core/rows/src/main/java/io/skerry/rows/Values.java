@@ -41,10 +41,19 @@ public final class Values {
     1e17, 1e18, 1e19, 1e20, 1e21, 1e22
   };
 
-  /** The scale at which a float's bits are first tried as a decimal. */
-  private static final int COMMON_SCALE = 4;
-
+  // The scales at which a float's bits are tried as a decimal: under a million, and from there on.
   private static final int FINE_SCALE = 9;
+  private static final int COARSE_SCALE = 4;
+
+  private static final long FINE_BITS_LIMIT = Double.doubleToRawLongBits(1e6);
+  private static final long COARSE_BITS_LIMIT = Double.doubleToRawLongBits(MANTISSA_LIMIT / 1e4);
+
+  /** Five times this is one, modulo 2^64. */
+  private static final long FIFTH = 0xCCCC_CCCC_CCCC_CCCDL;
+
+  private static final long FIFTH_2 = FIFTH * FIFTH;
+  private static final long FIFTH_4 = FIFTH_2 * FIFTH_2;
+  private static final long FIFTH_8 = FIFTH_4 * FIFTH_4;
 
   private Values() {}
 
@@ -66,23 +75,38 @@ public final class Values {
     return putPacked(array, offset, scale, Bytes.zigzag(mantissa));
   }
 
-  /** Writes a float as the shortest decimal of up to nine places with its bits, or else raw. */
+  /**
+   * Writes a float as the shortest decimal of up to nine places with its bits, or else raw.
+   * Shuffled samples come in all sizes, so only that choice is a branch.
+   */
   public static int putDouble(byte[] array, int offset, double value) {
     long bits = Double.doubleToRawLongBits(value);
-    int scale = COMMON_SCALE;
+    long size = bits & Long.MAX_VALUE;
+    int scale =
+        ((int) ((size - FINE_BITS_LIMIT) >> 63) & (FINE_SCALE - COARSE_SCALE))
+            + ((int) ((size - COARSE_BITS_LIMIT) >> 63) & COARSE_SCALE);
     long mantissa = (long) Math.rint(value * POWERS_OF_TEN[scale]);
     if (!isDecimal(bits, mantissa, scale)) {
-      scale = Math.abs(value) < 1e6 ? FINE_SCALE : 0;
-      mantissa = (long) Math.rint(value * POWERS_OF_TEN[scale]);
-      if (!isDecimal(bits, mantissa, scale)) {
-        return putWide(array, offset, DOUBLE, bits);
-      }
+      return putWide(array, offset, DOUBLE, bits);
     }
-    while (scale > 0 && mantissa % 10 == 0) {
-      mantissa /= 10;
-      scale--;
-    }
-    return putDecimal(array, offset, mantissa, scale);
+    long decimal = Math.abs(mantissa) << 4 | scale;
+    decimal = withoutZeros(decimal, 8, FIFTH_8, MANTISSA_LIMIT / 100_000_000);
+    decimal = withoutZeros(decimal, 4, FIFTH_4, MANTISSA_LIMIT / 10_000);
+    decimal = withoutZeros(decimal, 2, FIFTH_2, MANTISSA_LIMIT / 100);
+    decimal = withoutZeros(decimal, 1, FIFTH, MANTISSA_LIMIT / 10);
+    return putPacked(array, offset, (int) decimal & 15, 2 * (decimal >>> 4) + (bits >> 63));
+  }
+
+  /**
+   * Takes so many zeros off a mantissa that is above its scale, if it has them and the scale
+   * allows. Multiplying by the inverse divides a multiple exactly, and makes any other number
+   * large.
+   */
+  private static long withoutZeros(long decimal, int zeros, long inverseOfFives, long quotientMax) {
+    long quotient = Long.rotateRight((decimal >>> 4) * inverseOfFives, zeros);
+    long scale = (decimal & 15) - zeros;
+    long stays = (quotient | (quotientMax - quotient) | scale) >> 63;
+    return (decimal & stays) | ((quotient << 4 | scale) & ~stays);
   }
 
   /** Writes the float whose bits a sender gave. Those of a void become an ordinary NaN. */

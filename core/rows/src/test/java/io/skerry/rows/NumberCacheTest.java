@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class NumberCacheTest {
   private static final int TEXTS = 50_000;
+  private static final ThreadLocal<Searches> ONE_SEARCH = ThreadLocal.withInitial(Searches::new);
 
   private final long[] lows = new SplittableRandom(1).longs(4 * TEXTS).toArray();
   private int stamp = 1;
@@ -22,8 +22,8 @@ class NumberCacheTest {
 
     assertThat(found(0, TEXTS)).isEqualTo(TEXTS);
     assertThat(found(TEXTS, 2 * TEXTS)).isZero();
-    assertThat(cache.find(lows[5], ~lows[5], 6)).isEqualTo(NumberCache.UNKNOWN);
-    assertThat(cache.find(lows[5], lows[5], 5)).isEqualTo(NumberCache.UNKNOWN);
+    assertThat(search(lows[5], ~lows[5]).entry(0, 6)).isEqualTo(NumberCache.UNKNOWN);
+    assertThat(search(lows[5], lows[5]).entry(0, 5)).isEqualTo(NumberCache.UNKNOWN);
     assertThat(cache.heapBytes()).isBetween(24L * TEXTS, 56L * TEXTS);
   }
 
@@ -91,13 +91,15 @@ class NumberCacheTest {
             () -> {
               var key = new KeyDigest();
               for (int finds = 0; finds < 2_000_000; ) {
-                if (cache.find(low, ~low, key)) {
+                Searches found = search(low, ~low);
+                if (found.entry(0) != NumberCache.UNKNOWN) {
+                  found.putKey(0, key);
                   finds++;
                   if (NumberCache.number(key.entry) != key.partition) {
                     throw new AssertionError("a search by the hash found a slot half written");
                   }
                 }
-                long entry = cache.find(low, ~low, 1);
+                long entry = found.entry(0, 1);
                 if (entry != NumberCache.UNKNOWN && NumberCache.number(entry) != 1) {
                   throw new AssertionError("a search in one home found a slot half written");
                 }
@@ -117,11 +119,32 @@ class NumberCacheTest {
 
   /** Checks each entry that it finds. */
   private long found(int from, int to) {
-    return IntStream.range(from, to).filter(this::isFound).count();
+    long count = 0;
+    var searches = new Searches();
+    for (int first = from; first < to; first += Searches.COUNT_MAX) {
+      searches.clear();
+      for (int text = first; text < Math.min(to, first + Searches.COUNT_MAX); text++) {
+        searches.add(lows[text], ~lows[text]);
+      }
+      cache.warm(searches);
+      cache.find(searches);
+      for (int search = 0; search < searches.count(); search++) {
+        count += isFound(first + search, searches.entry(search, first + search)) ? 1 : 0;
+      }
+    }
+    return count;
   }
 
-  private boolean isFound(int text) {
-    long entry = cache.find(lows[text], ~lows[text], text);
+  private Searches search(long low, long high) {
+    Searches searches = ONE_SEARCH.get();
+    searches.clear();
+    searches.add(low, high);
+    cache.warm(searches);
+    cache.find(searches);
+    return searches;
+  }
+
+  private static boolean isFound(int text, long entry) {
     if (entry != NumberCache.UNKNOWN) {
       assertThat(NumberCache.number(entry)).isEqualTo(text);
       assertThat(NumberCache.keyLength(entry)).isEqualTo(text % 1000);

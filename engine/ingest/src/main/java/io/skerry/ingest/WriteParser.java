@@ -113,7 +113,7 @@ public final class WriteParser {
   /** Parses a snappy-compressed Prometheus remote write request. */
   public Parsed remoteWrite(Slice body, boolean version2, RequestLabels labels) {
     output.reset();
-    input.unsnappy(body);
+    input.unsnappy(body, /* lasting= */ !version2 && knownKeys != null);
     input.finish(labels);
     output.allowRows(repeatingRowsBytes);
     return revised(remoteWrite.parse(version2, knownKeys));

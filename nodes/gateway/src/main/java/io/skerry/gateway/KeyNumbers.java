@@ -4,6 +4,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.control.RegionTree;
 import io.skerry.rows.NumberCache;
+import io.skerry.rows.Searches;
 import io.skerry.write.NumberAnswer;
 import io.skerry.write.NumberRequest;
 import io.skerry.write.TablePrefix;
@@ -81,21 +82,21 @@ final class KeyNumbers {
     return uses[USE_WORDS * region + STAMPED_AT] <= notedVersion;
   }
 
-  /** The number in an entry for one of a region's texts, or {@link #ABSENT}. */
-  int numberIn(int region, long entry) {
-    return isCurrent(region, entry) ? NumberCache.number(entry) : ABSENT;
+  /** By region. Take it after noting the {@link #version}, and do not change it. */
+  int[] stamps() {
+    return stamps;
   }
 
-  int keyNumber(int region, long low, long high, int partition) {
-    return numberIn(region, keys.find(low, high, partition));
+  /** Adds the search for a schema's number in a region. */
+  static int searchSchema(int region, long low, long high, Searches searches) {
+    return searches.add(inRegion(low, region), high);
   }
 
-  int schemaNumber(int region, long low, long high) {
-    return numberIn(region, schemas.find(inRegion(low, region), high, region));
-  }
-
-  long warmSchema(int region, long low) {
-    return schemas.warm(inRegion(low, region)) + stamps[region];
+  void find(Searches ofKeys, Searches ofSchemas) {
+    keys.warm(ofKeys);
+    schemas.warm(ofSchemas);
+    keys.find(ofKeys);
+    schemas.find(ofSchemas);
   }
 
   /** What a part must name to use the region's numbers. */

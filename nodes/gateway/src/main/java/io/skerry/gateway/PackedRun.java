@@ -49,10 +49,15 @@ final class PackedRun {
 
   private PackedRun() {}
 
-  /** A row's numbers in one word, which is negative if either is {@link KeyNumbers#ABSENT}. */
-  static long numbers(int schema, int key) {
-    long absent = (schema < 0 ? NO_SCHEMA : 0) | (key < 0 ? NO_KEY : 0);
-    return absent | (long) (schema & NUMBER_MASK) << NumberCache.NUMBER_BITS | (key & NUMBER_MASK);
+  /**
+   * A row's numbers in one word, from their entries. It is negative if either is {@link
+   * KeyNumbers#ABSENT}, as it is unless it has the region's present stamp.
+   */
+  static long numbers(long schema, long key, int stamp) {
+    return (NumberCache.stamp(schema) == stamp ? 0 : NO_SCHEMA)
+        | (NumberCache.stamp(key) == stamp ? 0 : NO_KEY)
+        | (long) NumberCache.number(schema) << NumberCache.NUMBER_BITS
+        | NumberCache.number(key);
   }
 
   static int schema(long numbers) {

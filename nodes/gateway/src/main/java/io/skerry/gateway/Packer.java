@@ -10,6 +10,7 @@ import io.skerry.control.RegionTree;
 import io.skerry.rows.NumberCache;
 import io.skerry.rows.NumberedRows;
 import io.skerry.rows.RoutedRows;
+import io.skerry.rows.Searches;
 import java.util.Arrays;
 import java.util.function.Supplier;
 
@@ -29,9 +30,6 @@ public final class Packer {
    */
   record Routing(RegionTree tree, boolean spreads) {}
 
-  /** The cache misses of so many look-ups overlap. What they fetch fits the first-level cache. */
-  private static final int ROWS_PER_STEP = 64;
-
   /** Rows are grouped by region if that leaves the loop so many times fewer runs. */
   private static final int GROUPING_GAIN_MIN = 4;
 
@@ -45,20 +43,25 @@ public final class Packer {
   private int[] regions = {};
   private long[] rowNumbers = {};
 
-  // For each of the rows' schemas, the region in which it was last looked up, and what that gave.
-  private int[] regionOfSchema = {};
-  private int[] numberOfSchema = {};
+  private final Searches keys = new Searches();
+  private final Searches schemas = new Searches();
+
+  // For each row of a step.
+  private final int[] rowStamps = new int[Searches.COUNT_MAX];
+  private final int[] schemaSearches = new int[Searches.COUNT_MAX];
+
+  /**
+   * For each of the rows' schemas: its last search, counted over all steps, above that's region.
+   */
+  private long[] lastSearches = {};
 
   /** By region, its rows in the request in hand. All are zero between requests. */
   private int[] rowsOfRegion = {};
 
-  private int[] runs = {0};
-  private long[] heads = {};
-  private ByteWriter tails = new ByteWriter();
+  /** The regions of those rows. */
+  private int[] touched = {};
 
-  /** Keeps the reads that warm the cache from being dropped. */
-  @SuppressWarnings("UnusedVariable")
-  private long warmed;
+  private ByteWriter tails = new ByteWriter();
 
   Packer(Supplier<Routing> routing, KeyNumbers numbers) {
     this.routing = routing;
@@ -77,24 +80,17 @@ public final class Packer {
     }
     int changes = route(rows, routedBy.tree());
     long[] schemaHashes = hashSchemas(rows);
-    Arrays.fill(regionOfSchema, 0, rows.schemas().length, -1);
-    for (int from = 0; from < count; from += ROWS_PER_STEP) {
-      int to = Math.min(count, from + ROWS_PER_STEP);
-      warmed = warm(rows, schemaHashes, from, to);
-      lookUp(rows, schemaHashes, from, to);
+    Arrays.fill(lastSearches, 0, rows.schemas().length, -1);
+    for (int from = 0; from < count; from += Searches.COUNT_MAX) {
+      lookUp(rows, schemaHashes, from, Math.min(count, from + Searches.COUNT_MAX));
     }
     int[] order = group(rows, changes);
-    int runCount = addRuns(rows, order);
+    int runCount = countRuns(count, order);
+    int[] runs = new int[RUN_INTS * runCount + 1];
+    long[] heads = new long[HEAD_WORDS * runCount];
+    addRuns(rows, order, runs, heads);
     var packed =
-        new PackedRows(
-            rows,
-            routedBy,
-            version,
-            schemaHashes,
-            order,
-            Arrays.copyOf(runs, RUN_INTS * runCount + 1),
-            Arrays.copyOf(heads, HEAD_WORDS * runCount),
-            tails.toArray());
+        new PackedRows(rows, routedBy, version, schemaHashes, order, runs, heads, tails.toArray());
     if (regions.length > KEPT_ROWS || tails.size() > KEPT_BYTES) {
       resize(0);
       tails = new ByteWriter();
@@ -105,10 +101,8 @@ public final class Packer {
   private void resize(int rows) {
     regions = new int[rows];
     rowNumbers = new long[rows];
-    regionOfSchema = new int[rows];
-    numberOfSchema = new int[rows];
-    runs = new int[rows * RUN_INTS + 1];
-    heads = new long[rows * HEAD_WORDS];
+    lastSearches = new long[rows];
+    touched = new int[rows];
   }
 
   /** Returns how many rows have another region than the one before. */
@@ -134,39 +128,38 @@ public final class Packer {
     return hashes;
   }
 
-  /** Returns the sum of what it read. See {@link NumberCache#warm}. */
-  private long warm(RoutedRows rows, long[] schemaHashes, int from, int to) {
-    int[] schemaIndexes = rows.schemaIndexes();
-    long sum = 0;
-    for (int row = from; row < to; row++) {
-      sum +=
-          rows.keyEntry(row) == NumberCache.UNKNOWN ? numbers.keys().warm(rows.keyHashLow(row)) : 0;
-    }
-    for (int row = from; row < to; row++) {
-      if (row == 0 || regions[row] != regions[row - 1]) {
-        sum += numbers.warmSchema(regions[row], schemaHashes[2 * schemaIndexes[row]]);
-      }
-    }
-    return sum;
-  }
-
+  /** A row needs no search for a key that its parser found, or a schema just searched for. */
   private void lookUp(RoutedRows rows, long[] schemaHashes, int from, int to) {
     int[] schemaIndexes = rows.schemaIndexes();
+    keys.clear();
+    schemas.clear();
     for (int row = from; row < to; row++) {
       int region = regions[row];
       int index = schemaIndexes[row];
-      if (regionOfSchema[index] != region) {
-        regionOfSchema[index] = region;
-        numberOfSchema[index] =
-            numbers.schemaNumber(region, schemaHashes[2 * index], schemaHashes[2 * index + 1]);
+      long last = lastSearches[index];
+      int search = (int) (last >> Integer.SIZE) - from;
+      if ((int) last != region || search < 0) {
+        search =
+            KeyNumbers.searchSchema(
+                region, schemaHashes[2 * index], schemaHashes[2 * index + 1], schemas);
+        lastSearches[index] = (long) (from + search) << Integer.SIZE | region;
       }
-      long entry = rows.keyEntry(row);
-      int key =
-          entry != NumberCache.UNKNOWN
-              ? numbers.numberIn(region, entry)
-              : numbers.keyNumber(
-                  region, rows.keyHashLow(row), rows.keyHashHigh(row), rows.partition(row));
-      rowNumbers[row] = PackedRun.numbers(numberOfSchema[index], key);
+      schemaSearches[row - from] = search;
+      if (rows.keyEntry(row) == NumberCache.UNKNOWN) {
+        keys.add(rows.keyHashLow(row), rows.keyHashHigh(row));
+      }
+    }
+    int[] stamps = numbers.stamps();
+    for (int row = from; row < to; row++) {
+      rowStamps[row - from] = stamps[regions[row]];
+    }
+    numbers.find(keys, schemas);
+    for (int row = from, search = 0; row < to; row++) {
+      int region = regions[row];
+      long key = rows.keyEntry(row);
+      key = key != NumberCache.UNKNOWN ? key : keys.entry(search++, rows.partition(row));
+      long schema = schemas.entry(schemaSearches[row - from], region);
+      rowNumbers[row] = PackedRun.numbers(schema, key, rowStamps[row - from]);
     }
   }
 
@@ -181,21 +174,19 @@ public final class Packer {
     }
     int count = rows.count();
     int batchesMax = mustGroup ? count : changes / GROUPING_GAIN_MIN;
-    // The runs are not made yet, so their array can list the regions.
-    int[] touched = runs;
     int batches = 0;
     for (int row = 0; row < count && batches <= batchesMax; row++) {
       touched[batches] = regions[row];
       batches += rowsOfRegion[regions[row]]++ == 0 ? 1 : 0;
     }
-    int[] order = batches <= batchesMax ? sort(count, touched, batches) : PackedRows.AS_SENT;
+    int[] order = batches <= batchesMax ? sort(count, batches) : PackedRows.AS_SENT;
     for (int batch = 0; batch < batches; batch++) {
       rowsOfRegion[touched[batch]] = 0;
     }
     return order;
   }
 
-  private int[] sort(int count, int[] touched, int batches) {
+  private int[] sort(int count, int batches) {
     for (int batch = 0, place = 0; batch < batches; batch++) {
       int size = rowsOfRegion[touched[batch]];
       // From here on, the place of the region's next row.
@@ -209,8 +200,15 @@ public final class Packer {
     return order;
   }
 
-  /** Returns how many there are. */
-  private int addRuns(RoutedRows rows, int[] order) {
+  private int countRuns(int count, int[] order) {
+    int runs = Math.min(1, count);
+    for (int place = 1; place < count; place++) {
+      runs += joins(PackedRows.row(order, place - 1), PackedRows.row(order, place)) ? 0 : 1;
+    }
+    return runs;
+  }
+
+  private void addRuns(RoutedRows rows, int[] order, int[] runs, long[] heads) {
     tails.reset();
     int count = rows.count();
     int run = 0;
@@ -246,7 +244,6 @@ public final class Packer {
       }
     }
     runs[RUN_INTS * run + PackedRows.FIRST_PLACE] = count;
-    return run;
   }
 
   private boolean joins(int row, int other) {

@@ -40,6 +40,9 @@ public final class NumberedFrameWriter {
   private int bytesUntilSample = BYTES_PER_SAMPLE;
   private int samples;
 
+  /** Whether the part in hand may have a sample or definitions. */
+  private boolean hasTexts;
+
   public void reset() {
     if (parts.array().length > KEPT_BYTES) {
       parts = new ByteWriter();
@@ -79,13 +82,15 @@ public final class NumberedFrameWriter {
   }
 
   public void addSample(Slice key) {
+    hasTexts = true;
     sample.writeSized(key);
     bytesUntilSample += BYTES_PER_SAMPLE;
     samples++;
   }
 
-  /** Takes the texts that get a number, each after its length. */
+  /** Takes the part's texts that get a number, each after its length. */
   public ByteWriter definitions() {
+    hasTexts = true;
     return definitions;
   }
 
@@ -102,9 +107,13 @@ public final class NumberedFrameWriter {
 
   /** Most parts have no texts. For the others, it moves the rows to make room. */
   public void endPart() {
-    if (sample.size() + definitions.size() == 0) {
-      return;
+    if (hasTexts) {
+      hasTexts = false;
+      insertTexts();
     }
+  }
+
+  private void insertTexts() {
     int rowBytes = parts.size() - rowsOffset;
     int shift = sizedBytes(sample) + sizedBytes(definitions) - NO_TEXTS_BYTES;
     byte[] array = parts.reserve(shift);

@@ -42,7 +42,8 @@ public final class Input {
 
   private final SnappyDecompressor snappy = SnappyDecompressor.create();
   private final Gzip gzip = new Gzip(this::expect);
-  private final ByteWriter bytes = new ByteWriter();
+  private final ByteWriter reused = new ByteWriter();
+  private ByteWriter bytes = reused;
   private final Runnable onLarge;
   private int end;
   private RequestLabels requestLabels = RequestLabels.NONE;
@@ -58,21 +59,23 @@ public final class Input {
   }
 
   public void copy(Slice body) {
-    begin(body.length()).write(body);
+    begin(body.length(), false).write(body);
   }
 
   public void gunzip(Slice body) {
+    bytes = reused;
     bytes.reset();
     gzip.decompress(body, bytes);
   }
 
-  public void unsnappy(Slice body) {
+  /** A lasting copy gets an array of its own, which the next body leaves as it is. */
+  public void unsnappy(Slice body, boolean lasting) {
     try {
       long length = new ByteReader(body).readVarLong();
       if (length < 0 || length > (long) SNAPPY_MAX_RATIO * body.length()) {
         throw BodyException.undecodable("the snappy body is cut short, or is not snappy");
       }
-      byte[] array = begin(length).array();
+      byte[] array = begin(length, lasting).array();
       bytes.setSize(
           snappy.decompress(body.array(), body.offset(), body.length(), array, 0, (int) length));
     } catch (MalformedException | MalformedInputException | IllegalArgumentException broken) {
@@ -151,8 +154,9 @@ public final class Input {
     return offset;
   }
 
-  private ByteWriter begin(long length) {
+  private ByteWriter begin(long length, boolean lasting) {
     expect(length);
+    bytes = lasting ? new ByteWriter((int) length + TAIL_BYTES) : reused;
     bytes.reset();
     bytes.reserve((int) length + TAIL_BYTES);
     return bytes;

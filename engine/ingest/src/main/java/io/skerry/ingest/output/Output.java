@@ -12,6 +12,7 @@ import io.skerry.rows.RoutedRows;
 import io.skerry.rows.Rows;
 import io.skerry.rows.RowsBuilder;
 import io.skerry.rows.Schema;
+import io.skerry.rows.Searches;
 import io.skerry.rows.Values;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -131,8 +132,15 @@ public final class Output {
   }
 
   /** See {@link RowsBuilder#addSentKey}. */
-  public void addSentKey(int length, KeyDigest known) {
-    rows.addSentKey(length, known);
+  public void addSentKey(int offset, int length, KeyDigest known) {
+    rows.addSentKey(offset, length, known);
+  }
+
+  /** See {@link RowsBuilder#addSample}. After a few of these comes {@link #checkLimits}. */
+  public void addSample(
+      Searches found, int search, int offset, int length, Schema schema, long nanos, long bits) {
+    rows.addSample(found, search, offset, length, schema, nanos, bits);
+    rowCount++;
   }
 
   public KeyDigest lastKey() {
@@ -156,13 +164,18 @@ public final class Output {
     if (rows.sharesKey()) {
       effort.spell(rows.key().length());
     }
+    rowCount++;
+    checkLimits();
+  }
+
+  public void checkLimits() {
     int spelledMax = mayBeDivided ? Limits.SPELLED_BYTES : rowsBytesMax;
     if (mayBeDivided && rows.heapBytes() > rowsBytesMax) {
       throw BodyException.overLimit("the memory for the request's rows", rowsBytesMax, "bytes");
     } else if (rows.batchBytes() > spelledMax) {
       throw BodyException.overLimit(
           "the request, with each row's labels and names spelled out,", spelledMax, "bytes");
-    } else if (++rowCount > Limits.ROWS) {
+    } else if (rowCount > Limits.ROWS) {
       throw BodyException.overLimit("the request", Limits.ROWS, "rows");
     }
   }
@@ -243,9 +256,9 @@ public final class Output {
     return checked(rows.build());
   }
 
-  /** See {@link RowsBuilder#build(UnaryOperator)}. */
-  public Parsed build(UnaryOperator<Slice> parseKey) {
-    return checked(rows.build(parseKey));
+  /** See {@link RowsBuilder#build(byte[], UnaryOperator)}. */
+  public Parsed build(byte[] body, UnaryOperator<Slice> parseKey) {
+    return checked(rows.build(body, parseKey));
   }
 
   private Parsed checked(RoutedRows built) {

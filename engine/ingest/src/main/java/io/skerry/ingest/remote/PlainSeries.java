@@ -9,6 +9,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Digests;
 import io.skerry.rows.KeyDigest;
 import io.skerry.rows.NumberCache;
+import io.skerry.rows.Searches;
 
 /**
  * A run of remote write 1.0's series that look as nearly all are sent: the metric name, other
@@ -24,7 +25,7 @@ final class PlainSeries {
   static final int SAMPLE_VALUE = 1 << 3 | FIXED_64;
   static final int SAMPLE_TIME = 2 << 3 | VARINT;
 
-  private static final int RUN_MAX = 64;
+  private static final int RUN_MAX = Searches.COUNT_MAX;
 
   /** A tag, and milliseconds from 1971 to 2109. Of these bytes, the tag and the varint's marks. */
   private static final int TIME_BYTES = 7;
@@ -56,12 +57,11 @@ final class PlainSeries {
   private final int[] samples = new int[RUN_MAX];
   private final int[] ends = new int[RUN_MAX];
 
-  private final long[] hashes = new long[2 * RUN_MAX];
-  private final long[] contextHash = new long[2];
+  /** One for each series. */
+  final Searches keys = new Searches();
 
-  /** Keeps the reads that warm the cache from being dropped. */
-  @SuppressWarnings("UnusedVariable")
-  private long warmed;
+  private final long[] hash = new long[Digests.WORDS];
+  private final long[] contextHash = new long[Digests.WORDS];
 
   PlainSeries(Digests digests) {
     this.digests = digests;
@@ -77,17 +77,14 @@ final class PlainSeries {
   /** Takes in the run of series that starts with a field of the request, and returns its length. */
   int scan(int position, int limit) {
     int count = 0;
+    keys.clear();
     while (count < RUN_MAX && position < limit && frame(count, position, limit)) {
+      digests.putText(text, labels[count], samples[count] - labels[count], hash, 0);
+      keys.add(hash[0] ^ contextHash[0], hash[1] - contextHash[1]);
       position = ends[count++];
     }
-    for (int series = 0; series < count; series++) {
-      digests.putText(text, labels[series], samples[series] - labels[series], hashes, 2 * series);
-    }
-    long sum = 0;
-    for (int series = 0; series < count; series++) {
-      sum += known.warm(low(series));
-    }
-    warmed = sum;
+    known.warm(keys);
+    known.find(keys);
     return count;
   }
 
@@ -131,8 +128,22 @@ final class PlainSeries {
 
   /** Says whether a series' labels are known, and if so fills in their key's digest. */
   boolean find(int series, KeyDigest key) {
-    // A key that had the first partition may have another by now.
-    return known.find(low(series), high(series), key) && key.partition != 0;
+    keys.putKey(series, key);
+    return isKnown(series);
+  }
+
+  /** Whether its labels are known, and both of its neighbours in the run have others. */
+  boolean isLoneAndKnown(int series) {
+    return series > 0
+        && series < keys.count() - 1
+        && keys.low(series) != keys.low(series - 1)
+        && keys.low(series) != keys.low(series + 1)
+        && isKnown(series);
+  }
+
+  /** A key that had the first partition may have another by now. */
+  private boolean isKnown(int series) {
+    return keys.home(series) != 0;
   }
 
   /**
@@ -140,7 +151,7 @@ final class PlainSeries {
    * nothing but sound labels before the {@link #sample}.
    */
   void nameBySentLabels(int series, KeyDigest key) {
-    key.setHash(low(series), high(series), key.length());
+    key.setHash(keys.low(series), keys.high(series), key.length());
   }
 
   int start(int series) {
@@ -171,13 +182,5 @@ final class PlainSeries {
 
   long millis(int series) {
     return Long.compress(Bytes.getLong(text, ends[series] - TIME_BYTES), TIME_BITS);
-  }
-
-  private long low(int series) {
-    return hashes[2 * series] ^ contextHash[0];
-  }
-
-  private long high(int series) {
-    return hashes[2 * series + 1] - contextHash[1];
   }
 }

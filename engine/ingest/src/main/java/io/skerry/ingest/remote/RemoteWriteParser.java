@@ -68,6 +68,7 @@ public final class RemoteWriteParser {
     run = new PlainSeries(digests);
   }
 
+  /** With a table of known keys, the rows of 1.0 may keep the input's array. */
   public Parsed parse(boolean version2, @Nullable NumberCache known) {
     int end = input.end();
     if (version2) {
@@ -100,7 +101,7 @@ public final class RemoteWriteParser {
     }
     series.closeRow();
     RequestLabels added = input.requestLabels();
-    return output.build(sent -> LabelReader.keyOf(sent, added));
+    return output.build(input.array(), sent -> LabelReader.keyOf(sent, added));
   }
 
   private void readSymbols(int end) {
@@ -129,7 +130,8 @@ public final class RemoteWriteParser {
   private boolean readPlainRun(int end) {
     int count = run.scan(in.position, end);
     for (int index = 0; index < count; index++) {
-      if (run.find(index, knownKey) && series.addKnown(run, index, knownKey)) {
+      if ((run.isLoneAndKnown(index) && series.addLone(run, index))
+          || (run.find(index, knownKey) && series.addKnown(run, index, knownKey))) {
         number++;
       } else {
         in.position = run.start(index);
@@ -137,7 +139,10 @@ public final class RemoteWriteParser {
           run.nameBySentLabels(index, output.lastKey());
         }
       }
-      in.position = run.end(index);
+    }
+    if (count > 0) {
+      in.position = run.end(count - 1);
+      output.checkLimits();
     }
     return count > 0;
   }

@@ -9,6 +9,7 @@ import io.skerry.ingest.names.TokenTree;
 import io.skerry.ingest.output.Output;
 import io.skerry.ingest.request.Limits;
 import io.skerry.rows.KeyDigest;
+import io.skerry.rows.NumberCache;
 import io.skerry.rows.Schema;
 import io.skerry.rows.Values;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ final class SeriesWriter {
 
   private final Output output;
   private final TokenTree tokens = new TokenTree();
+  private final RecentMetrics recent = new RecentMetrics();
   private byte[] text = Slice.EMPTY.array();
 
   private final LabelReader labels;
@@ -73,14 +75,50 @@ final class SeriesWriter {
     }
     output.effort().spell(known.length());
     if (!hasLastKey) {
-      int length = run.sample(series) - sent;
-      System.arraycopy(text, sent, out, output.end(), length);
-      output.addSentKey(length, known);
-      openEnd += length;
+      output.addSentKey(sent, run.sample(series) - sent, known);
       key.forgetCopied();
     }
     addValue(name, run.valueBits(series));
     return true;
+  }
+
+  /** The same for one that can share no row, as with shuffled samples. It is much quicker. */
+  boolean addLone(PlainSeries run, int series) {
+    long timestamp = run.millis(series) * NANOS_PER_MILLI;
+    int sent = run.labels(series);
+    int metric = run.metric(series);
+    if (output.mayBeUntimely(timestamp) || !RecentMetrics.takes(sent - metric)) {
+      return false;
+    }
+    closeRow();
+    Schema schema = recent.find(text, metric, sent - metric);
+    if (schema == null && (schema = learnMetric(metric, sent - metric)) == null) {
+      return false;
+    }
+    key.forgetCopied();
+    output.effort().spell(NumberCache.keyLength(run.keys.entry(series)));
+    output.addSample(
+        run.keys,
+        series,
+        sent,
+        run.sample(series) - sent,
+        schema,
+        timestamp,
+        run.valueBits(series));
+    return true;
+  }
+
+  /** Null if the name is bad. */
+  private @Nullable Schema learnMetric(int offset, int length) {
+    metricOffset = offset;
+    metricLength = length;
+    Token name = nameAfter(tokens.root());
+    if (name == null) {
+      return null;
+    }
+    Schema schema = schemaOf(name);
+    recent.add(schema);
+    return schema;
   }
 
   /** Says whether the labels that have been read are sound, so that samples may follow. */
@@ -162,8 +200,7 @@ final class SeriesWriter {
     Token last = open;
     if (last != null) {
       open = null;
-      Schema schema = last.schema == null ? makeSchema(last) : last.schema;
-      output.addRow(schema, last.depth, openTimestamp, openEnd - output.end());
+      output.addRow(schemaOf(last), last.depth, openTimestamp, openEnd - output.end());
     }
   }
 
@@ -191,6 +228,10 @@ final class SeriesWriter {
       previous.expect(token);
     }
     return token;
+  }
+
+  private Schema schemaOf(Token last) {
+    return last.schema == null ? makeSchema(last) : last.schema;
   }
 
   private Schema makeSchema(Token last) {

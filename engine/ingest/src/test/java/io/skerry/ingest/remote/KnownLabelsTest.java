@@ -49,6 +49,51 @@ class KnownLabelsTest {
     assertThat(parsedAtOnce).containsExactly(true, false, false);
   }
 
+  /** More names than a parser keeps at hand, of every length, that differ in one byte. */
+  @Property(tries = 4, seed = "1")
+  void shuffledSamplesKeepTheirNamesAndKeysWhileTheParserGoesOn(@ForAll long seed) {
+    Random random = new Random(seed);
+    WriteParser parser = new WriteParser(BY_SITE);
+    var known = new KnownKeys(parser, 1 << 20);
+    List<Point> sent = new ArrayList<>();
+    List<Parsed> parsed = new ArrayList<>();
+    for (int request = 0; request < 30; request++) {
+      List<Series> all = new ArrayList<>();
+      int repeats = request % 3 == 2 ? 5 : 1;
+      for (int index = 0; index < 600 / repeats; index++) {
+        String site = "a-site-with-a-name-that-is-most-of-the-body".repeat(2) + random.nextInt(300);
+        for (int repeat = 0; repeat < repeats; repeat++) {
+          char[] name = "m".repeat(1 + random.nextInt(60)).toCharArray();
+          name[random.nextInt(name.length)] += (char) random.nextInt(4);
+          double value = random.nextInt(100) / 8.0;
+          all.add(Series.of(value, NOW + request, "__name__", new String(name), "site", site));
+          sent.add(
+              new Point(
+                  new String(name), Map.of("site", site), (NOW + request) * 1_000_000, value));
+        }
+      }
+      Slice body = RemoteWrites.snappy(RemoteWrites.encode(false, all));
+      parsed.add(known.learn(parser.remoteWrite(body, false, RequestLabels.NONE)));
+    }
+    assertThat(parsed.stream().flatMap(each -> Point.all(each).stream()).toList()).isEqualTo(sent);
+  }
+
+  @Test
+  void aFewKeysDoNotKeepALargeBodyAlive() {
+    WriteParser parser = new WriteParser(BY_SITE);
+    var known = new KnownKeys(parser, 1 << 20);
+    List<Series> all =
+        IntStream.range(0, 1000)
+            .mapToObj(at -> Series.of(1, NOW, "__name__", "m" + at % 50, "site", "s".repeat(99)))
+            .toList();
+    byte[] message = RemoteWrites.encode(false, all);
+    known.learn(parser.remoteWrite(RemoteWrites.snappy(message), false, RequestLabels.NONE));
+
+    Parsed again = parser.remoteWrite(RemoteWrites.snappy(message), false, RequestLabels.NONE);
+    assertThat(isParsed(again.rows(), 0)).isFalse();
+    assertThat(again.rows().heapBytes()).isLessThan(message.length / 10);
+  }
+
   /** A key that is parsed only when it is read gets an array of its own. */
   private static boolean isParsed(RoutedRows rows, int row) {
     return rows.key(row).array().length == rows.bodies().length;
