@@ -115,6 +115,9 @@ record Answer(
   }
 
   private static String listCauses(Parsed parsed) {
+    if (parsed.rejected() == 0 && parsed.causes().isEmpty()) {
+      return parsed.warning();
+    }
     int untold = parsed.rejected() - parsed.causes().size();
     String causes =
         String.join("; ", parsed.causes()) + (untold > 0 ? "; and " + untold + " more" : "");

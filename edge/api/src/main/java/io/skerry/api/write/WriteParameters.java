@@ -15,17 +15,57 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the parameters and headers that decide what a write stores. */
 record WriteParameters(HttpExchange exchange) {
   private static final String PROTOBUF = "application/x-protobuf";
   private static final String PROTO_1 = "prometheus.writerequest";
   private static final String PROTO_2 = "io.prometheus.write.v2.request";
-  private static final Function<HttpExchange, RequestLabels> LABELS = WriteParameters::readLabels;
+  private static final Function<HttpExchange, OfUrl> OF_URL = WriteParameters::readUrl;
+
+  /**
+   * What a URL says, which agents repeat for ever. Only some protocols have a precision, so that is
+   * null unless it is given and sound.
+   */
+  private record OfUrl(
+      boolean acceptsPartial,
+      int revision,
+      RequestLabels labels,
+      boolean hasPrecision,
+      @Nullable Precision precision) {}
+
+  private static OfUrl readUrl(HttpExchange exchange) {
+    var sent = new WriteParameters(exchange);
+    boolean acceptsPartial = sent.readAcceptsPartial();
+    int revision = sent.readRevision();
+    RequestLabels labels = readLabels(exchange);
+    try {
+      Precision precision = sent.readPrecision();
+      return new OfUrl(acceptsPartial, revision, labels, precision != null, precision);
+    } catch (HttpException _) {
+      return new OfUrl(acceptsPartial, revision, labels, true, null);
+    }
+  }
 
   /** From {@code db}, {@code bucket}, {@code rp} and {@code extra_label}. */
   RequestLabels labels() {
-    return exchange.derive(LABELS);
+    return exchange.derive(OF_URL).labels;
+  }
+
+  int revision() {
+    return exchange.derive(OF_URL).revision;
+  }
+
+  /** InfluxDB 3's switch: whether good lines are stored although others are bad. */
+  boolean acceptsPartial() {
+    return exchange.derive(OF_URL).acceptsPartial;
+  }
+
+  Precision precision(Precision byDefault) {
+    OfUrl url = exchange.derive(OF_URL);
+    Precision given = url.hasPrecision && url.precision == null ? readPrecision() : url.precision;
+    return given == null ? byDefault : given;
   }
 
   private static RequestLabels readLabels(HttpExchange exchange) {
@@ -41,10 +81,10 @@ record WriteParameters(HttpExchange exchange) {
     return RequestLabels.of(labels);
   }
 
-  Precision precision(Precision byDefault) {
+  private @Nullable Precision readPrecision() {
     String unit = text("precision");
     if (unit.isEmpty()) {
-      return byDefault;
+      return null;
     }
     return Precision.named(unit)
         .orElseThrow(
@@ -54,7 +94,7 @@ record WriteParameters(HttpExchange exchange) {
   }
 
   /** An empty one is refused, since an unset shell variable must not make a correction plain. */
-  int revision() {
+  private int readRevision() {
     String text = exchange.parameter("revision");
     if (exchange.parameter("max_revision") != null) {
       throw new HttpException(400, "max_revision is for reads, and a write takes revision");
@@ -71,8 +111,7 @@ record WriteParameters(HttpExchange exchange) {
     return revision;
   }
 
-  /** InfluxDB 3's switch: whether good lines are stored although others are bad. */
-  boolean acceptsPartial() {
+  private boolean readAcceptsPartial() {
     return switch (text("accept_partial").toLowerCase(Locale.ROOT)) {
       case "", "true" -> true;
       case "false" -> false;
@@ -131,7 +170,11 @@ record WriteParameters(HttpExchange exchange) {
   }
 
   private String proto() {
-    for (String parameter : header("content-type").split(";", -1)) {
+    String type = header("content-type");
+    if (type.equals(PROTOBUF)) {
+      return PROTO_1;
+    }
+    for (String parameter : type.split(";", -1)) {
       String[] pair = parameter.split("=", 2);
       if (pair.length == 2 && pair[0].strip().equals("proto")) {
         return pair[1].replace("\"", "").strip();

@@ -5,6 +5,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,10 @@ final class BatchingLoop extends SingleThreadIoEventLoop {
 
   private final BatchingLoops group;
   private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
+
+  /** Whether the loop has been told of answers since it last began to write them. */
+  private final AtomicBoolean told = new AtomicBoolean();
+
   private final Runnable writeAnswers = this::writeAnswers;
   private LongSupplier nextBatchNanos = System::nanoTime;
   private volatile @Nullable Thread napper;
@@ -63,6 +68,9 @@ final class BatchingLoop extends SingleThreadIoEventLoop {
   /** Takes the writing of an answer from another thread. */
   void answer(Runnable write) {
     answers.add(write);
+    if (told.getAndSet(true)) {
+      return;
+    }
     Thread asleep = napper;
     if (asleep != null) {
       LockSupport.unpark(asleep);
@@ -73,6 +81,10 @@ final class BatchingLoop extends SingleThreadIoEventLoop {
 
   /** To be called whenever a connection has been read. */
   void writeAnswers() {
+    if (!told.get()) {
+      return;
+    }
+    told.set(false);
     for (Runnable write = answers.poll(); write != null; write = answers.poll()) {
       safeExecute(write);
     }

@@ -1,7 +1,5 @@
 package io.skerry.runtime.http;
 
-import io.netty.handler.codec.http.HttpRequest;
-
 /**
  * The heap that a connection keeps for requests' heads and parameters, from their first byte until
  * the answer. An ordinary head counts as part of its connection, whose number is limited.
@@ -34,14 +32,10 @@ final class HeadMemory extends Holder {
   }
 
   /** Takes over a whole head from the decoder, or throws the refusal. */
-  void addHead(HttpRequest request, int bytesLeftInDecoder) {
+  void addHead(RequestHead head, int bytesLeftInDecoder) {
     decoderBytes = bytesLeftInDecoder;
-    requestBytes = request.uri().length();
-    for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
-      var header = headers.next();
-      requestBytes += HEADER_BYTES + header.getKey().length() + header.getValue().length();
-    }
-    addParameters(request.uri());
+    requestBytes = head.uri.length() + HEADER_BYTES * head.headers() + head.bytes();
+    addParameters(head.uri);
   }
 
   /** Makes room for parameters that are about to be decoded, or throws the refusal. */

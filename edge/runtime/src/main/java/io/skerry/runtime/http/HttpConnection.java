@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -12,6 +13,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -45,7 +47,7 @@ import org.slf4j.LoggerFactory;
  * no further once a pipelined request is waiting. Between requests it may move to another loop, as
  * {@link LoopChoice} says.
  */
-final class HttpConnection extends ChannelInboundHandlerAdapter {
+final class HttpConnection extends ChannelInboundHandlerAdapter implements RequestDecoder.Shortcut {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final Duration NO_DEADLINE = Duration.ofDays(365);
 
@@ -58,7 +60,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** The request in hand. It is over once it is both received and its answer written. */
   private static final class Call {
     final HttpExchange exchange;
-    final HttpVersion version;
+    final RequestHead head;
     @Nullable Route route;
 
     /** Null once the body is unwanted. */
@@ -76,10 +78,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean received;
     boolean written;
 
-    Call(HttpExchange exchange, HttpRequest request) {
+    Call(HttpExchange exchange, RequestHead head, boolean mayBeFollowed) {
       this.exchange = exchange;
-      this.version = request.protocolVersion();
-      this.mayBeFollowed = HttpUtil.isKeepAlive(request);
+      this.head = head;
+      this.mayBeFollowed = mayBeFollowed;
       this.keepAlive = mayBeFollowed;
     }
 
@@ -163,9 +165,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (channel.eventLoop() instanceof BatchingLoop loop) {
-      loop.noteRead();
-    }
+    noteRead();
     overflowed |= message instanceof HttpRequest && pipelinedRequests == HttpLimits.PIPELINED;
     if (overflowed) {
       ReferenceCountUtil.release(message);
@@ -174,6 +174,31 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       unread.stopReading();
     } else {
       accept((HttpObject) message, unread.sinceNanos());
+    }
+  }
+
+  @Override
+  public boolean isIdle() {
+    return call == null && pipelined.isEmpty() && !moving && !overflowed && channel.isActive();
+  }
+
+  @Override
+  public void acceptWhole(RequestHead head, ByteBuf body) {
+    noteRead();
+    Call current = open(head, /* mayBeFollowed= */ true);
+    current.received = true;
+    try {
+      current.exchange.noteRead(unread.sinceNanos());
+      dispatch(current, admit(current, body.readableBytes()), WholeBody.of(body));
+    } catch (RuntimeException thrown) {
+      refuse(current, thrown);
+    }
+    endIfOver(current);
+  }
+
+  private void noteRead() {
+    if (channel.eventLoop() instanceof BatchingLoop loop) {
+      loop.noteRead();
     }
   }
 
@@ -265,8 +290,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     if (part instanceof HttpRequest request) {
-      call = new Call(new HttpExchange(this, request, idleSinceNanos), request);
-      server.requestBegan();
+      var _ = open(RequestHead.of(request), HttpUtil.isKeepAlive(request));
       allow(server.limits().transfer());
     }
     Call current = call;
@@ -275,17 +299,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         current.exchange.noteRead(arrivedNanos);
         advance(current, part);
       }
-    } catch (HttpException refusal) {
-      refuse(requireNonNull(current), refusal.status(), String.valueOf(refusal.getMessage()));
-    } catch (RuntimeException bug) {
-      LOG.error("{} failed", requireNonNull(current).exchange.path(), bug);
-      refuse(current, 500, "internal error: " + bug);
+    } catch (RuntimeException thrown) {
+      refuse(requireNonNull(current), thrown);
     } finally {
       ReferenceCountUtil.release(part);
     }
     if (current != null) {
       endIfOver(current);
     }
+  }
+
+  private Call open(RequestHead head, boolean mayBeFollowed) {
+    call = new Call(new HttpExchange(this, head, idleSinceNanos), head, mayBeFollowed);
+    server.requestBegan();
+    return call;
   }
 
   private void advance(Call current, HttpObject part) {
@@ -336,14 +363,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean keepAlive = current.keepAlive;
     current.keepAlive = keepAlive && !waitsForLeave;
 
-    heads.addHead(request, decoder.lineBytes());
-    Route route = server.admit(current.exchange);
-    current.route = route;
-    loops.noteRequest(route);
     long announced = HttpUtil.getContentLength(request, -1L);
-    if (announced > route.maxBodyBytes()) {
-      throw BodyBuffer.tooLarge(route.maxBodyBytes());
-    }
+    Route route = admit(current, announced);
     current.keepAlive = keepAlive;
     current.body =
         new BodyBuffer(
@@ -357,6 +378,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           channel.writeAndFlush(
               new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
+  }
+
+  /** Finds the route, or throws the refusal. */
+  private Route admit(Call current, long announcedBytes) {
+    heads.addHead(current.head, decoder.lineBytes());
+    Route route = server.admit(current.exchange);
+    current.route = route;
+    loops.noteRequest(route);
+    if (announcedBytes > route.maxBodyBytes()) {
+      throw BodyBuffer.tooLarge(route.maxBodyBytes());
+    }
+    return route;
   }
 
   private void dispatch(Call current, Route route, HttpExchange.Body body) {
@@ -405,6 +438,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private static void refuse(Call current, RuntimeException thrown) {
+    if (thrown instanceof HttpException refusal) {
+      refuse(current, refusal.status(), String.valueOf(refusal.getMessage()));
+    } else {
+      LOG.error("{} failed", current.exchange.path(), thrown);
+      refuse(current, 500, "internal error: " + thrown);
+    }
+  }
+
   private static void refuse(Call current, int status, String message) {
     if (status == 503 && current.body != null && current.body.isBulk()) {
       current.exchange.answerSlowly();
@@ -425,26 +467,45 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Sends a whole answer. Called from any thread. */
   void send(HttpResponse response) {
-    Runnable write = () -> onLoop(() -> writeWhole(response));
+    answer(() -> writeWhole(response));
+  }
+
+  /** Sends a 204. Called from any thread. */
+  void sendNoContent(AnswerHeaders headers) {
+    answer(() -> writeNoContent(headers));
+  }
+
+  private void answer(Runnable write) {
     if (channel.eventLoop() instanceof BatchingLoop loop && !loop.inEventLoop()) {
-      loop.answer(write);
+      loop.answer(() -> onLoop(write));
     } else {
-      write.run();
+      onLoop(write);
     }
   }
 
   private void writeWhole(HttpResponse response) {
-    Call current = call;
     markKeepAlive(response);
+    writeLast(response);
+  }
+
+  private void writeNoContent(AnswerHeaders headers) {
+    Call current = call;
     if (current == null
         || !plain
         || current.invited
-        || !response.status().equals(HttpResponseStatus.NO_CONTENT)) {
-      writeLast(response);
+        || !keepsAlive(current)
+        || !current.head.version.isKeepAliveDefault()) {
+      writeWhole(
+          new DefaultFullHttpResponse(
+              HttpVersion.HTTP_1_1,
+              HttpResponseStatus.NO_CONTENT,
+              Unpooled.EMPTY_BUFFER,
+              headers.forNetty(),
+              EmptyHttpHeaders.INSTANCE));
       return;
     }
-    ByteBuf rest = NoContent.send(channel, response.headers());
-    if (rest.isReadable()) {
+    ByteBuf rest = NoContent.send(channel, headers);
+    if (rest != null) {
       awaitWritten(current, channel.pipeline().context(decoder).writeAndFlush(rest));
     } else {
       current.written = true;
@@ -517,9 +578,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void markKeepAlive(HttpResponse head) {
     if (call != null) {
-      call.keepAlive &= !server.closing() && !(overflowed && pipelinedRequests == 0);
-      HttpUtil.setKeepAlive(head.headers(), call.version, call.keepAlive);
+      call.keepAlive = keepsAlive(call);
+      HttpUtil.setKeepAlive(head.headers(), call.head.version, call.keepAlive);
     }
+  }
+
+  private boolean keepsAlive(Call current) {
+    return current.keepAlive && !server.closing() && !(overflowed && pipelinedRequests == 0);
   }
 
   private void writeLast(HttpObject last) {

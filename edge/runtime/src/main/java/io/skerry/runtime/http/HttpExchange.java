@@ -4,13 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.skerry.runtime.security.Access;
@@ -42,10 +40,8 @@ public final class HttpExchange {
   public record Body(byte[] array, int offset, int length) {}
 
   private final HttpConnection connection;
-  private final HttpRequest request;
-  private final HttpHeaders responseHeaders =
-      DefaultHttpHeadersFactory.headersFactory().newHeaders();
-
+  private final RequestHead head;
+  private final AnswerHeaders answerHeaders = new AnswerHeaders();
   private final AtomicBoolean answered = new AtomicBoolean();
   private final CompletableFuture<Boolean> left = new CompletableFuture<>();
   private final long idleSinceNanos;
@@ -54,20 +50,21 @@ public final class HttpExchange {
   private boolean bulk;
   private boolean slow;
   private String path = "";
+  private @Nullable String hostOfUrl;
   private SentParameters parameters = SentParameters.NONE;
   private Map<String, String> pathVariables = Map.of();
   private @Nullable Body body;
   private volatile @Nullable ResponseStream streamed;
   private Tokens.Grant grant = new Tokens.Grant(Caller.ANONYMOUS, Set.of());
 
-  HttpExchange(HttpConnection connection, HttpRequest request, long idleSinceNanos) {
+  HttpExchange(HttpConnection connection, RequestHead head, long idleSinceNanos) {
     this.idleSinceNanos = idleSinceNanos;
     this.connection = connection;
-    this.request = request;
+    this.head = head;
   }
 
   public String method() {
-    return request.method().name();
+    return head.method;
   }
 
   /** When the last of the request was read, by {@link System#nanoTime}. */
@@ -184,13 +181,13 @@ public final class HttpExchange {
 
   /** The first value of a request header, whatever the case of its name. */
   public @Nullable String header(String name) {
-    return request.headers().get(name);
+    return hostOfUrl != null && name.equalsIgnoreCase("host") ? hostOfUrl : head.header(name);
   }
 
   /** A header that says who is asking, so that differing values are refused. */
   @Nullable String onlyHeader(String name) {
     String first = header(name);
-    if (first != null && !request.headers().getAll(name).stream().allMatch(first::equals)) {
+    if (first != null && head.hasOtherValue(name, first)) {
       throw new HttpException(400, "the request has " + name + " twice, with different values");
     }
     return first;
@@ -207,14 +204,18 @@ public final class HttpExchange {
   /** Sets a header of the coming answer. Call it on the thread that then answers. */
   public HttpExchange setHeader(String name, String value) {
     if (!answered.get()) {
-      responseHeaders.set(name, value);
+      answerHeaders.set(name, value);
     }
     return this;
   }
 
   /** Answers with no body. */
   public void respond(int status) {
-    send(status, null, new byte[0]);
+    if (status != 204 || slow) {
+      send(status, null, new byte[0]);
+    } else if (answered.compareAndSet(false, true)) {
+      connection.sendNoContent(answerHeaders);
+    }
   }
 
   /** Answers with a body, which the caller must not change afterwards. */
@@ -255,13 +256,14 @@ public final class HttpExchange {
     if (!answered.compareAndSet(false, true)) {
       throw new IllegalStateException("the request is already answered");
     }
+    HttpHeaders responseHeaders = answerHeaders.forNetty();
     responseHeaders.set(HttpHeaderNames.CONTENT_TYPE, contentType);
-    boolean gzip = negotiateGzip(contentType);
+    boolean gzip = negotiateGzip(contentType, responseHeaders);
     ResponseStream stream =
         connection.stream(
             new DefaultHttpResponse(
                 HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), responseHeaders),
-            request.protocolVersion());
+            head.version);
     if (gzip) {
       stream.compress();
     }
@@ -314,10 +316,13 @@ public final class HttpExchange {
     if (!answered.compareAndSet(false, true)) {
       return;
     }
+    HttpHeaders responseHeaders = answerHeaders.forNetty();
     if (contentType != null) {
       responseHeaders.set(HttpHeaderNames.CONTENT_TYPE, contentType);
       responseHeaders.set("x-content-type-options", "nosniff");
-      if (status == 200 && content.length >= GzipAnswers.BYTES_MIN && negotiateGzip(contentType)) {
+      if (status == 200
+          && content.length >= GzipAnswers.BYTES_MIN
+          && negotiateGzip(contentType, responseHeaders)) {
         content = GzipAnswers.compress(content);
       }
     }
@@ -342,7 +347,7 @@ public final class HttpExchange {
   }
 
   /** Says whether the answer is to be compressed, and sets its headers to match. */
-  private boolean negotiateGzip(String contentType) {
+  private boolean negotiateGzip(String contentType, HttpHeaders responseHeaders) {
     responseHeaders.set(HttpHeaderNames.VARY, HttpHeaderNames.ACCEPT_ENCODING);
     boolean gzip = GzipAnswers.applies(header("accept-encoding"), contentType);
     if (gzip) {
@@ -353,18 +358,16 @@ public final class HttpExchange {
 
   /** Takes the URL apart, unless it is known. Throws the refusal of a bad one. */
   void parseTarget(KnownTargets known) {
-    RequestTarget target = known.find(request.uri());
+    RequestTarget target = known.find(head.uri);
     if (target == null) {
-      target = RequestTarget.pathOf(request.uri());
+      target = RequestTarget.pathOf(head.uri);
       path = target.path();
       target = target.withQuery();
       known.add(target);
     }
     path = target.path();
     parameters = target.parameters();
-    if (target.host() != null) {
-      request.headers().set(HttpHeaderNames.HOST, target.host());
-    }
+    hostOfUrl = target.host();
   }
 
   /** Takes one character for each byte. */

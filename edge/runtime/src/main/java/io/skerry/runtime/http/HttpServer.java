@@ -161,6 +161,7 @@ public final class HttpServer implements AutoCloseable {
             .setMaxChunkSize(SharedReadBuffer.BYTES);
     RequestDecoder decoder = new RequestDecoder(decoding);
     HttpConnection connection = new HttpConnection(this, channel, decoder);
+    decoder.setShortcut(connection);
     channel.pipeline().addLast(decoder, connection.newEncoder(), connection);
     served.add(connection);
     var _ = channel.closeFuture().addListener(_ -> served.remove(connection));

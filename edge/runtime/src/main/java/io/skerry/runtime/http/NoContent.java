@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.skerry.runtime.NativeBuffer;
 import io.skerry.runtime.Sockets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a 204, which is what nearly every write gets, straight to the kernel. Netty's encoder,
@@ -20,15 +20,12 @@ final class NoContent {
   private NoContent() {}
 
   /**
-   * Returns what the socket did not take. The channel must have no TLS, and nothing unsent. The
-   * headers have checked their own names and values.
+   * Returns what the socket did not take, if any. The channel must have no TLS, and nothing unsent.
+   * The headers have checked their own names and values.
    */
-  static ByteBuf send(Channel channel, HttpHeaders headers) {
+  static @Nullable ByteBuf send(Channel channel, AnswerHeaders headers) {
     StringBuilder text = new StringBuilder(128).append("HTTP/1.1 204 No Content\r\n");
-    for (var each = headers.iteratorCharSequence(); each.hasNext(); ) {
-      var header = each.next();
-      text.append(header.getKey()).append(": ").append(header.getValue()).append("\r\n");
-    }
+    headers.appendTo(text);
     byte[] bytes = text.append("\r\n").toString().getBytes(ISO_8859_1);
     NativeBuffer buffer = OF_THREAD.get();
     if (buffer == null || buffer.bytes().capacity() < bytes.length) {
@@ -37,6 +34,6 @@ final class NoContent {
     }
     buffer.bytes().clear().put(bytes);
     int sent = Sockets.send(channel, buffer);
-    return Unpooled.wrappedBuffer(bytes, sent, bytes.length - sent);
+    return sent == bytes.length ? null : Unpooled.wrappedBuffer(bytes, sent, bytes.length - sent);
   }
 }

@@ -6,12 +6,27 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes requests, and knows how much memory it holds between reads. */
 final class RequestDecoder extends HttpRequestDecoder {
+  /** Takes {@link PlainPosts} in one call, in place of their parts. */
+  interface Shortcut {
+    boolean isIdle();
+
+    /** The body is the caller's to release. */
+    void acceptWhole(RequestHead head, ByteBuf body);
+  }
+
+  private @Nullable Shortcut shortcut;
+
+  /** Whether the last bytes that it has taken ended a request. */
+  private boolean betweenRequests = true;
+
   private int headers;
 
   /** The heap of what it has decoded since it last gave out a part. */
@@ -30,12 +45,33 @@ final class RequestDecoder extends HttpRequestDecoder {
     super(config);
   }
 
+  void setShortcut(Shortcut taker) {
+    shortcut = taker;
+  }
+
   int heapBytes() {
     return lineBytes + unfinishedBytes + 2 * actualReadableBytes();
   }
 
   int lineBytes() {
     return lineBytes;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+    if (shortcut != null && betweenRequests && actualReadableBytes() == 0 && shortcut.isIdle()) {
+      ByteBuf in = (ByteBuf) bytes;
+      RequestHead head = PlainPosts.read(in);
+      if (head != null) {
+        try {
+          shortcut.acceptWhole(head, in);
+        } finally {
+          in.release();
+        }
+        return;
+      }
+    }
+    super.channelRead(context, bytes);
   }
 
   @Override
@@ -56,6 +92,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     for (Object part : parts) {
       failed |= ((HttpObject) part).decoderResult().isFailure();
     }
+    betweenRequests = !failed && !parts.isEmpty() && parts.getLast() instanceof LastHttpContent;
   }
 
   @Override

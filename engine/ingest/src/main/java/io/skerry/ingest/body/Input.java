@@ -1,7 +1,5 @@
 package io.skerry.ingest.body;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.airlift.compress.v3.MalformedInputException;
 import io.airlift.compress.v3.snappy.SnappyDecompressor;
 import io.skerry.base.bytes.ByteReader;
@@ -13,7 +11,6 @@ import io.skerry.ingest.request.BodyException;
 import io.skerry.ingest.request.Limits;
 import io.skerry.ingest.request.RequestLabels;
 import java.util.Arrays;
-import java.util.Map;
 
 /**
  * A private, decompressed copy of a body. Line feeds follow it, so a scan needs no check for the
@@ -21,17 +18,6 @@ import java.util.Map;
  * treat them like labels of the body.
  */
 public final class Input {
-  /** Where one of the request's labels is: its name ends where its value starts. */
-  public record Label(String name, int nameOffset, int valueOffset, int valueLength) {
-    int nameLength() {
-      return valueOffset - nameOffset;
-    }
-
-    private Label movedBy(int bytes) {
-      return new Label(name, nameOffset + bytes, valueOffset + bytes, valueLength);
-    }
-  }
-
   private static final int SLACK_BYTES = 32;
 
   /** What follows a body, unless its request has unusually long labels. */
@@ -47,12 +33,6 @@ public final class Input {
   private final Runnable onLarge;
   private int end;
   private RequestLabels requestLabels = RequestLabels.NONE;
-  private Label[] labels = new Label[0];
-  private String labelNames = "";
-
-  // The labels as they follow a body, which most requests share with the one before.
-  private final ByteWriter labelTexts = new ByteWriter();
-  private Label[] labelsFromZero = new Label[0];
 
   public Input(Runnable onLarge) {
     this.onLarge = onLarge;
@@ -88,12 +68,8 @@ public final class Input {
     end = bytes.size();
     Arrays.fill(bytes.reserve(SLACK_BYTES), end, end + SLACK_BYTES, (byte) '\n');
     bytes.setSize(end + SLACK_BYTES);
-    if (!given.equals(requestLabels)) {
-      encode(given);
-    }
-    int start = bytes.size();
-    bytes.write(labelTexts.slice());
-    Arrays.setAll(labels, index -> labelsFromZero[index].movedBy(start));
+    requestLabels = given;
+    bytes.write(given.asKey());
     bytes.reserve(SLACK_BYTES);
   }
 
@@ -115,13 +91,9 @@ public final class Input {
     return end;
   }
 
-  public Label[] labels() {
-    return labels;
-  }
-
-  /** Equal for two requests whose labels have the same names. */
-  public String labelNames() {
-    return labelNames;
+  /** Where {@link RequestLabels#asKey} starts in the array. */
+  public int labelsOffset() {
+    return end + SLACK_BYTES;
   }
 
   public RequestLabels requestLabels() {
@@ -131,27 +103,6 @@ public final class Input {
   public boolean isSameText(int offset, int length, int otherOffset, int otherLength) {
     return Arrays.equals(
         array(), offset, offset + length, array(), otherOffset, otherOffset + otherLength);
-  }
-
-  private void encode(RequestLabels given) {
-    requestLabels = given;
-    labelNames = String.join("=", given.byName().keySet());
-    labels = new Label[given.byName().size()];
-    labelsFromZero = new Label[labels.length];
-    labelTexts.reset();
-    int index = 0;
-    for (Map.Entry<String, String> label : given.byName().entrySet()) {
-      int name = append(label.getKey());
-      int value = append(label.getValue());
-      labelsFromZero[index++] = new Label(label.getKey(), name, value, labelTexts.size() - value);
-    }
-  }
-
-  /** Returns where the text starts. */
-  private int append(String text) {
-    int offset = labelTexts.size();
-    labelTexts.write(Slice.of(text.getBytes(UTF_8)));
-    return offset;
   }
 
   private ByteWriter begin(long length, boolean lasting) {

@@ -15,6 +15,7 @@ import io.skerry.ingest.output.Output;
 import io.skerry.ingest.request.Limits;
 import io.skerry.ingest.request.Parsed;
 import io.skerry.ingest.request.Precision;
+import io.skerry.rows.Keys;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
 import io.skerry.rows.ValueReader;
@@ -76,11 +77,7 @@ public final class LineParser {
     countedTo = 0;
     input.checkIsText();
 
-    int place = KeyPlan.FIRST_REQUEST_LABEL;
-    for (Input.Label label : input.labels()) {
-      tagOffsets[place] = label.valueOffset();
-      tagLengths[place++] = label.valueLength();
-    }
+    placeRequestLabels();
     int end = input.end();
     for (int position = 0; position < end; ) {
       int next = text[position] > '#' ? position : skipNonPoint(position);
@@ -92,6 +89,16 @@ public final class LineParser {
     }
     Parsed parsed = output.build();
     return parsed.withTimes(untimed.timed(parsed.rows(), clock), untimed.lastNanos());
+  }
+
+  private void placeRequestLabels() {
+    int end = input.labelsOffset() + input.requestLabels().asKey().length();
+    for (int at = input.labelsOffset(), place = KeyPlan.FIRST_REQUEST_LABEL; at < end; place++) {
+      int value = Keys.textEnd(text, at);
+      at = Keys.textEnd(text, value);
+      tagOffsets[place] = Keys.textStart(text, value);
+      tagLengths[place] = at - tagOffsets[place];
+    }
   }
 
   /** Steps over a blank, line end, comment or byte-order mark, if one is at a position. */
@@ -292,8 +299,8 @@ public final class LineParser {
   /** Writes the row's key and returns its end. */
   private int writeKey(Token last, int tags, byte[] out, int position) {
     KeyPlan plan = last.keyPlan;
-    if (plan == null || !plan.requestNames().equals(input.labelNames())) {
-      plan = KeyPlan.of(last.lastNames(tags), input, output.firstPartitionLabel());
+    if (plan == null || !plan.requestNames().equals(input.requestLabels().names())) {
+      plan = KeyPlan.of(last.lastNames(tags), input.requestLabels(), output.firstPartitionLabel());
       last.keyPlan = plan;
       tokens.charge(plan.heapBytes());
     }

@@ -1,8 +1,8 @@
 package io.skerry.ingest.names;
 
 import io.skerry.base.bytes.ByteWriter;
-import io.skerry.ingest.body.Input;
 import io.skerry.ingest.request.Limits;
+import io.skerry.ingest.request.RequestLabels;
 import io.skerry.rows.Keys;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to make a key from the values of tags that were sent in some order.
  *
- * @param requestNames the {@link Input#labelNames} for which the plan holds
+ * @param requestNames the {@link RequestLabels#names} for which the plan holds
  * @param names the sorted names as a key holds them, end to end, with slack
  * @param nameEnds where each ends in {@code names}
  * @param tags for each, its place in the line, or {@link #FIRST_REQUEST_LABEL} plus its place among
@@ -34,7 +34,7 @@ public record KeyPlan(
     @Nullable String flaw) {
   public static final int FIRST_REQUEST_LABEL = Limits.LABELS;
 
-  public static KeyPlan of(List<String> tagNames, Input input, String firstPartitionLabel) {
+  public static KeyPlan of(List<String> tagNames, RequestLabels given, String firstPartitionLabel) {
     NavigableMap<String, Integer> places = new TreeMap<>(Keys.NAME_ORDER);
     String flaw = null;
     for (int place = 0; place < tagNames.size(); place++) {
@@ -45,7 +45,7 @@ public record KeyPlan(
     if (places.containsKey("__name__")) {
       flaw = "the tag name __name__ is reserved";
     }
-    int[] contested = addRequestLabels(places, input);
+    int[] contested = addRequestLabels(places, given);
     ByteWriter names = new ByteWriter();
     int[] nameEnds = new int[places.size()];
     int[] tags = new int[places.size()];
@@ -57,7 +57,7 @@ public record KeyPlan(
     }
     byte[] padded = names.reserve(2 * Long.BYTES);
     int before = places.headMap(firstPartitionLabel).size();
-    return new KeyPlan(input.labelNames(), padded, nameEnds, tags, contested, before, flaw);
+    return new KeyPlan(given.names(), padded, nameEnds, tags, contested, before, flaw);
   }
 
   public int heapBytes() {
@@ -65,14 +65,14 @@ public record KeyPlan(
   }
 
   /** Returns the contested pairs. */
-  private static int[] addRequestLabels(Map<String, Integer> places, Input input) {
-    int[] contested = new int[2 * input.labels().length];
+  private static int[] addRequestLabels(Map<String, Integer> places, RequestLabels given) {
+    int[] contested = new int[2 * given.byName().size()];
     int count = 0;
     int place = FIRST_REQUEST_LABEL;
-    for (Input.Label label : input.labels()) {
-      Integer own = places.put(label.name(), place);
+    for (String name : given.byName().keySet()) {
+      Integer own = places.put(name, place);
       if (own != null) {
-        places.put(input.requestLabels().exportedName(label.name(), places::containsKey), own);
+        places.put(given.exportedName(name, places::containsKey), own);
         contested[count++] = own;
         contested[count++] = place;
       }

@@ -2,7 +2,6 @@ package io.skerry.ingest.remote;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.body.Words;
@@ -44,7 +43,6 @@ final class KeyWriter {
   private int beforePartition;
   private int count;
   private RequestLabels requestLabels = RequestLabels.NONE;
-  private final ByteWriter requestKey = new ByteWriter();
   private int ownLength;
   private long lastPrefix;
   private boolean sorted;
@@ -137,19 +135,15 @@ final class KeyWriter {
 
   /** They hold for every key from now on. */
   void setRequestLabels(RequestLabels given) {
-    if (!given.equals(requestLabels)) {
-      requestKey.reset();
-      given.writeTo(requestKey);
-      requestKey.reserve(2 * Long.BYTES);
-    }
     requestLabels = given;
   }
 
   /** Comes after the series' own labels. */
   void addRequestLabels() {
     ownLength = length;
+    Slice requestKey = requestLabels.asKey();
     byte[] text = requestKey.array();
-    for (int label = 0; label < requestKey.size(); ) {
+    for (int label = 0; label < requestKey.length(); ) {
       int name = Keys.textStart(text, label);
       int nameEnd = Keys.textEnd(text, label);
       int value = Keys.textStart(text, nameEnd);

@@ -57,6 +57,7 @@ final class LabelReader {
 
   void beginSeries() {
     key.reset();
+    metricOffset = 0;
     metricLength = 0;
     flaw = null;
   }

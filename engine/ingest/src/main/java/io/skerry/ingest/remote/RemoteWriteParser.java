@@ -76,7 +76,7 @@ public final class RemoteWriteParser {
     } else if (known != null) {
       context.reset();
       context.writeString(output.replicaLabel());
-      input.requestLabels().writeTo(context);
+      context.write(input.requestLabels().asKey());
       run.beginRequest(input.array(), known, context.slice());
     }
     in.reset(input.array());

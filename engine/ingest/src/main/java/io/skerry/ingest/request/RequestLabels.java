@@ -3,6 +3,7 @@ package io.skerry.ingest.request;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Keys;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,11 +16,28 @@ import java.util.function.Predicate;
  * The labels that a request's parameters give to every series in it. A series' own label of the
  * same name and another value is kept as {@code exported_NAME}, as in a Prometheus scrape, so that
  * series which differ in it stay apart.
- *
- * @param byName in the order of a key
  */
-public record RequestLabels(NavigableMap<String, String> byName) {
+public final class RequestLabels {
+  private static final int SLACK_BYTES = 32;
+
   public static final RequestLabels NONE = of(Map.of());
+
+  private final NavigableMap<String, String> byName;
+  private final String names;
+  private final Slice key;
+
+  private RequestLabels(NavigableMap<String, String> byName) {
+    this.byName = byName;
+    names = String.join("=", byName.keySet());
+    var out = new ByteWriter();
+    byName.forEach(
+        (name, value) -> {
+          out.writeString(name);
+          out.writeString(value);
+        });
+    out.reserve(SLACK_BYTES);
+    key = out.slice();
+  }
 
   /** Throws {@link BodyException} if a label cannot be stored. */
   public static RequestLabels of(Map<String, String> labels) {
@@ -36,13 +54,19 @@ public record RequestLabels(NavigableMap<String, String> byName) {
     return new RequestLabels(Collections.unmodifiableNavigableMap(sorted));
   }
 
-  /** Writes them as a key holds them. */
-  public void writeTo(ByteWriter out) {
-    byName.forEach(
-        (name, value) -> {
-          out.writeString(name);
-          out.writeString(value);
-        });
+  /** In the order of a key. */
+  public NavigableMap<String, String> byName() {
+    return byName;
+  }
+
+  /** Equal for two requests whose labels have the same names. */
+  public String names() {
+    return names;
+  }
+
+  /** As a key holds them, from the start of an array in which some slack follows. */
+  public Slice asKey() {
+    return key;
   }
 
   /** A series' own labels together with these. */
