@@ -19,9 +19,9 @@ public final class LowPriority {
   static final String FEW_CORES_PROPERTY = "skerry.lowPriorityOnFewCores";
 
   /**
-   * The JVM option that also keeps such threads to the first third of the process's cores. The
-   * kernel wakes a thread on an idle core if it finds one. When hundreds of scans leave none, it
-   * queues the threads that take writes behind each other, whatever the scans' nice value.
+   * The JVM option that also keeps such threads to a third of the process's cores. The kernel wakes
+   * a thread on an idle core if it finds one. When hundreds of scans leave none, it queues the
+   * threads that take writes behind each other, whatever the scans' nice value.
    */
   public static final String ON_FEW_CORES = "-D" + FEW_CORES_PROPERTY + "=true";
 
@@ -44,6 +44,14 @@ public final class LowPriority {
   private static final int NICE_AT = 16;
   private static final int SLICE_AT = 24;
 
+  /**
+   * A few leases bound the scans that run, and nothing bounds the compilers. On the same cores 150
+   * of them left a tenth to the scans, for as long as a start lasted.
+   */
+  private static final int SCANS_THIRD = 0;
+
+  private static final int COMPILERS_THIRD = 1;
+
   private static final int SCHED_BATCH = 3;
   private static final int CALLER = 0;
   private static final Path THREADS = Path.of("/proc/self/task");
@@ -53,7 +61,7 @@ public final class LowPriority {
   /** The task lowers its thread's priority for good. */
   public static Runnable of(Runnable task) {
     return () -> {
-      lower(CALLER);
+      lower(CALLER, SCANS_THIRD);
       task.run();
     };
   }
@@ -69,7 +77,7 @@ public final class LowPriority {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREADS)) {
       for (Path thread : threads) {
         if (nameOf(thread).startsWith("C2 Compiler")) {
-          lower(Integer.parseInt(thread.getFileName().toString()));
+          lower(Integer.parseInt(thread.getFileName().toString()), COMPILERS_THIRD);
         }
       }
     }
@@ -96,7 +104,7 @@ public final class LowPriority {
     }
   }
 
-  private static void lower(int thread) {
+  private static void lower(int thread, int third) {
     if (!Syscall.AVAILABLE) {
       return;
     }
@@ -110,7 +118,7 @@ public final class LowPriority {
         MemorySegment mask = arena.allocate(MASK_BYTES, Long.BYTES);
         long process = ProcessHandle.current().pid();
         Syscall.SCHED_GETAFFINITY.attempt(process, MASK_BYTES, mask.address());
-        keepFirstThird(mask);
+        keepThird(mask, third);
         Syscall.SCHED_SETAFFINITY.attempt(thread, MASK_BYTES, mask.address());
       }
     }
@@ -121,10 +129,11 @@ public final class LowPriority {
     return Math.ceilDiv(cores, 3);
   }
 
-  private static void keepFirstThird(MemorySegment mask) {
-    BitSet cores = BitSet.valueOf(mask.toArray(JAVA_LONG));
-    for (int kept = fewOf(cores.cardinality()); cores.cardinality() > kept; ) {
-      cores.clear(cores.length() - 1);
+  private static void keepThird(MemorySegment mask, int third) {
+    int[] all = BitSet.valueOf(mask.toArray(JAVA_LONG)).stream().toArray();
+    BitSet cores = new BitSet();
+    for (int index = 0; index < fewOf(all.length); index++) {
+      cores.set(all[(third * fewOf(all.length) + index) % all.length]);
     }
     mask.fill((byte) 0).copyFrom(MemorySegment.ofArray(cores.toLongArray()));
   }

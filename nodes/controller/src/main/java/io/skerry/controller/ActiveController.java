@@ -112,10 +112,9 @@ final class ActiveController implements ControllerNode.Duty {
     settings = new SettingsKeeper(around, roster);
     serving = new ServingKeeper(around, roster, settings);
     regionKeeper = new RegionKeeper(around, roster, regions, moves, serving::followers);
-    storeChecks = new StoreChecks(around, roster, this::onChange);
+    storeChecks = new StoreChecks(around, roster, this::isBusy, this::onChange);
     WaitBoard waits = new WaitBoard(around.loop());
-    slowNodes =
-        new SlowNodes(around, roster, waits, regionKeeper.recovery()::burdens, this::onChange);
+    slowNodes = new SlowNodes(around, roster, waits, this::isBusy, this::onChange);
     rollCall = new RollCall(around, roster, slowNodes);
     logLinks = new LogLinks(around, roster, slowNodes);
     quarantine = new Quarantine(around, roster, regions, moves);
@@ -390,6 +389,17 @@ final class ActiveController implements ControllerNode.Duty {
       regionKeeper.retryWanting();
     }
     actSoon();
+  }
+
+  /**
+   * Whether load explains that a node is late, in its answers or its uploads. A storage node's load
+   * would follow its regions. A log node's work is done better elsewhere, unless most lack CPU.
+   */
+  private boolean isBusy(Member node) {
+    return regionKeeper.recovery().burdens(node)
+        || (node.role() == Role.STORAGE
+            ? around.liveness().lackedCpu(node.id())
+            : around.liveness().shortOfCpu());
   }
 
   private void actSoon() {

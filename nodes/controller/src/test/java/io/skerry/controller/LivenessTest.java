@@ -10,6 +10,7 @@ import io.skerry.controller.process.Ticks;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Three machines with three nodes each, tick by tick. */
@@ -84,6 +85,22 @@ final class LivenessTest {
     nodes.forEach(node -> liveness.setStarved(node, true));
     run(1, nodes);
     assertThat(liveness.patienceWith(active)).isEqualTo(5 * Ticks.PER_SECOND);
+  }
+
+  @Test
+  void aStarvedGatewaySpeaksForItsMachineAndNoOther() {
+    var gateway = new NodeInfo(Role.GATEWAY, "g1", new Address("m0", 7100), "");
+    List<NodeInfo> heard = Stream.concat(nodes.stream(), Stream.of(gateway)).toList();
+    run(10, heard);
+    liveness.setStarved(gateway, true);
+    liveness.setStarved(nodes.get(3), true);
+    run(40, heard.stream().filter(node -> !List.of("s0", "s3").contains(node.id())).toList());
+
+    assertThat(liveness.shortOfCpu()).isFalse();
+    assertThat(nodes.stream().map(NodeInfo::id).filter(liveness::lackedCpu))
+        .containsExactly("s0", "s1", "s2");
+    assertThat(nodes.stream().map(NodeInfo::id).filter(id -> !liveness.alive(id)))
+        .containsExactly("s3");
   }
 
   private void run(int count, String... heardMachines) {

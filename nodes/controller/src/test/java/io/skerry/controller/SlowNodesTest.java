@@ -142,6 +142,41 @@ final class SlowNodesTest {
     assertThat(slow()).extracting(AdminReply.NodeView::id).containsExactly("s1");
   }
 
+  /** As the two that are left of three, whose log nodes and controller have little to do. */
+  @Test
+  void norDoesALackOfCpuOnTheStorageNodesAlone() {
+    start(2);
+    starving = true;
+    cluster.world.hosts(Role.STORAGE).forEach(this::starve);
+    cluster.run(3_000);
+    long epochs = cluster.epochs();
+
+    delayed.add("s1");
+    cluster.world.network().delay("s1", TimingMessage.Pong.class, DELAY);
+    cluster.run(15_000);
+    stall(cluster.world.host("s2"), 1, Duration.ofSeconds(3));
+    assertThat(cluster.epochs()).isEqualTo(epochs);
+
+    starving = false;
+    cluster.await("the slow node to be empty", 8_000, () -> cluster.ledBy("s1").isEmpty());
+  }
+
+  @Test
+  void theHeirsOfASlowNodeAreNotSetAsideForReplayingItsRegions() {
+    start(6);
+    cluster.storage.values().forEach(node -> node.replaysSlowly = true);
+    delay(1);
+    cluster.await("s1 to be empty", 5_000, () -> cluster.ledBy("s1").isEmpty());
+    String heir = anHeir();
+    delayed.add(heir);
+    cluster.world.network().delay(heir, TimingMessage.Pong.class, DELAY);
+    cluster.run(15_000);
+    assertThat(slow()).extracting(AdminReply.NodeView::id).containsExactly("s1");
+
+    cluster.storage.forEach((id, node) -> cluster.world.host(id).post(node::finishReplays));
+    cluster.await("the heir to be empty", 3_000, () -> cluster.ledBy(heir).isEmpty());
+  }
+
   /** Beside an idle witness, a busy node's probe is slow for want of a core. */
   @Test
   void norDoesASlowProbeOfTheStoreWhileAllLackCpu() {
@@ -372,6 +407,10 @@ final class SlowNodesTest {
     cluster.storage.values().forEach(node -> node.replaysSlowly = true);
     cluster.world.host("s6").kill();
     cluster.awaitServed(1_000);
+    return anHeir();
+  }
+
+  private String anHeir() {
     return List.of("s1", "s2", "s3", "s4", "s5").stream()
         .filter(id -> cluster.ledBy(id).size() > 4)
         .findFirst()

@@ -209,7 +209,8 @@ public final class Roster {
     if (!member.down() && !isSelf(member)) {
       if (!around.liveness().alive(member.id())) {
         markDown(member, "it is silent or refuses connections");
-      } else if (deaf(member) && ticksOutOfStep(member) > around.liveness().massSilenceTicks()) {
+      } else if (deaf(member)
+          && ticksOutOfStep(member) > around.liveness().leniencyTicks(member.id())) {
         markDown(member, "it does not hear the controller");
       } else if (cutOff(member)) {
         markDown(member, "it cannot reach the log");

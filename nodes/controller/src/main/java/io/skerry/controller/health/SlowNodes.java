@@ -55,7 +55,7 @@ public final class SlowNodes {
   private final WaitBoard board;
   private final Suspects suspects;
   private final LaggingLeaders leaders = new LaggingLeaders();
-  private final Predicate<Member> recovering;
+  private final Predicate<Member> busy;
   private final Consumer<Member> onChange;
   private final Map<Address, Vote> votes = new HashMap<>();
 
@@ -68,19 +68,18 @@ public final class SlowNodes {
   /**
    * Starts with no node aside.
    *
-   * @param recovering whether a node's machine is busy taking over from dead nodes, which excuses
-   *     all but a slow network
+   * @param busy whether load explains a node's lateness, which excuses all but a slow network
    */
   public SlowNodes(
       Surroundings around,
       Roster roster,
       WaitBoard board,
-      Predicate<Member> recovering,
+      Predicate<Member> busy,
       Consumer<Member> onChange) {
     this.around = around;
     this.roster = roster;
     this.board = board;
-    this.recovering = recovering;
+    this.busy = busy;
     this.onChange = onChange;
     suspects = new Suspects(around, roster);
   }
@@ -180,8 +179,7 @@ public final class SlowNodes {
   }
 
   private boolean excused(Member node, boolean inNetwork) {
-    return isOverloaded(node)
-        || (!inNetwork && (recovering.test(node) || around.liveness().shortOfCpu()));
+    return isOverloaded(node) || (!inNetwork && busy.test(node));
   }
 
   /** If the load has made a node elsewhere slow too, a further election would not help. */

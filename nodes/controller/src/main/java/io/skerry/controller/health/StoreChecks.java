@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,15 +43,19 @@ public final class StoreChecks {
 
   private final Surroundings around;
   private final Roster roster;
+  private final Predicate<Member> busy;
   private final Consumer<Member> onChange;
   private final List<Member> asked = new ArrayList<>();
   private final Map<Member, StoreProbed> answers = new HashMap<>();
   private long round;
   private long startedAt;
 
-  public StoreChecks(Surroundings around, Roster roster, Consumer<Member> onChange) {
+  /** A slow probe does not count against a node that is {@code busy}. */
+  public StoreChecks(
+      Surroundings around, Roster roster, Predicate<Member> busy, Consumer<Member> onChange) {
     this.around = around;
     this.roster = roster;
+    this.busy = busy;
     this.onChange = onChange;
     // So that an answer to an earlier controller's round is not taken for one to this one's.
     round = around.loop().random().nextLong(Long.MAX_VALUE / 2);
@@ -159,7 +164,7 @@ public final class StoreChecks {
     long limit = SLOW_FACTOR * usualMicros;
     long pace = node.storage.uploadMicros();
     if (!node.storage.storeTroubled()
-        || around.liveness().shortOfCpu()
+        || busy.test(node)
         || micros(node) <= Math.max(SLOW_MICROS, limit)
         || (pace > 0 && pace <= limit)) {
       return "";

@@ -86,7 +86,7 @@ public final class Quarantine {
       CrashRecord known = region.crashes == null ? new CrashRecord() : region.crashes;
       region.crashes = known;
       boolean passedOn = known.deaths.isEmpty() || !known.deaths.getLast().node().equals(node);
-      known.leadersLost += passedOn && !around.liveness().shortOfCpu() ? 1 : 0;
+      known.leadersLost += passedOn && !around.liveness().lackedCpu(node.id()) ? 1 : 0;
       known.victims.add(node);
       known.deaths.removeIf(death -> !death.real() || death.process().equals(process));
       while (known.deaths.size() >= REMEMBERED_DEATHS) {

@@ -8,8 +8,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The regions of dead nodes that their heirs have yet to replay. The heirs' machines are short of
- * CPU meanwhile, and every region that is moved for that would add one more replay.
+ * The regions that have failed over, and that their heirs have yet to replay. The heirs' machines
+ * are short of CPU meanwhile, and every region that is moved for that would add one more replay.
  */
 public final class Recovery {
   /** A replay that never ends must not stop balancing, or hide a slow machine. */
@@ -44,7 +44,7 @@ public final class Recovery {
     return !beganAt.isEmpty();
   }
 
-  /** Whether any node on this one's machine is replaying for a dead one. */
+  /** Whether any node on this one's machine is replaying such a region. */
   public boolean burdens(Member node) {
     return beganAt.keySet().stream()
         .filter(region -> !region.retired)

@@ -212,9 +212,7 @@ public final class RegionKeeper {
       wanting.add(region.id);
     } else {
       moves.failOver(region, heir, reason);
-      if (reason == Reason.FAILOVER) {
-        recovery.add(region);
-      }
+      recovery.add(region);
     }
   }
 

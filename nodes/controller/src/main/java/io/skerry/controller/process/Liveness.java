@@ -1,5 +1,7 @@
 package io.skerry.controller.process;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which nodes are alive, judged from heartbeats. Standbys keep it too, so a controller that takes
@@ -31,6 +34,12 @@ public final class Liveness {
   /** Fewer processes than this may stall together by chance. */
   private static final int PLACE_QUORUM = 3;
 
+  /** Evidence of slowness is this old at most when it is judged. */
+  private static final int SHORTAGE_MEMORY_TICKS = 3 * Ticks.PER_SECOND;
+
+  /** The nodes of one role on one machine. They do the same work, so they starve together. */
+  private record Crew(String machine, Role role) {}
+
   private static final class Pulse {
     NodeInfo node;
     long heardAt;
@@ -41,6 +50,10 @@ public final class Liveness {
 
     long excusedUntil;
     boolean starved;
+
+    /** When its machine, or most of the cluster, was last short of CPU. */
+    long shortAt = Integer.MIN_VALUE;
+
     int breaks;
     boolean alive = true;
 
@@ -187,55 +200,67 @@ public final class Liveness {
   public long patienceWith(NodeInfo node) {
     return machinesAndZones.stream().anyMatch(places -> places.justLost(node))
         ? timeoutTicks / 2
-        : longestSilence();
+        : longestSilence(pulses.get(node.id()));
   }
 
-  private long longestSilence() {
-    return patience() * (lenient() ? MASS_SILENCE_FACTOR : 1);
+  private long longestSilence(@Nullable Pulse pulse) {
+    return patience() * (lenient(pulse) ? MASS_SILENCE_FACTOR : 1);
   }
 
-  /** The least that a node is owed while most are silent or starved, and zero at other times. */
-  public long massSilenceTicks() {
-    return lenient() ? MASS_SILENCE_FACTOR * timeoutTicks : 0;
+  /** The least that a node is owed while most are silent or it lacks CPU, and otherwise zero. */
+  public long leniencyTicks(String id) {
+    return lenient(pulses.get(id)) ? MASS_SILENCE_FACTOR * timeoutTicks : 0;
   }
 
-  private boolean lenient() {
-    return ticks.now() < lenientUntil;
+  /** Nodes come out of it one by one, so the last has a whole timeout from its end. */
+  private boolean lenient(@Nullable Pulse pulse) {
+    return ticks.now() < lenientUntil
+        || (pulse == null ? shortOfCpu : ticks.since(pulse.shortAt) < patience());
   }
 
   /**
-   * Whether most nodes say that they are starved of CPU. A node that is late is then no worse than
-   * its heirs would be, and moving its regions would only add to the load.
+   * Whether most nodes are on machines that are short of CPU. A machine is so if most of its nodes
+   * of any one role say that they are starved. On a machine with three gateways and 150 storage
+   * nodes, only the gateways have enough work to wait for a quarter of the time.
    */
   public boolean shortOfCpu() {
     return shortOfCpu;
   }
 
+  /** Whether the node's machine, or most of the cluster, has lately been short of CPU. */
+  public boolean lackedCpu(String id) {
+    Pulse pulse = pulses.get(id);
+    return pulse != null && ticks.since(pulse.shortAt) < SHORTAGE_MEMORY_TICKS;
+  }
+
   public void tick() {
-    int alive = 0;
-    int quiet = 0;
-    int starved = 0;
-    for (Pulse pulse : pulses.values()) {
-      if (pulse.alive) {
-        alive++;
-        quiet += quiet(pulse) ? 1 : 0;
-        starved += pulse.starved ? 1 : 0;
-      }
-    }
-    shortOfCpu = 2 * starved > alive;
+    List<Pulse> live = pulses.values().stream().filter(pulse -> pulse.alive).toList();
+    judgeCpu(live);
     // When most nodes go quiet together, the likelier cause is this controller's own network.
-    boolean massSilence = 3 * quiet > 2 * alive;
-    if (massSilence || shortOfCpu) {
-      // Nodes come out of it one by one, so the last has a whole timeout from its end.
+    if (3 * live.stream().filter(this::quiet).count() > 2L * live.size()) {
       lenientUntil = ticks.now() + patience();
     }
-    long limit = longestSilence();
-    for (Pulse pulse : pulses.values()) {
-      pulse.alive &= ticks.since(pulse.heardAt) <= limit || ticks.now() < pulse.excusedUntil;
+    for (Pulse pulse : live) {
+      pulse.alive =
+          ticks.since(pulse.heardAt) <= longestSilence(pulse) || ticks.now() < pulse.excusedUntil;
     }
     for (Places places : machinesAndZones) {
       places.silent().forEach(place -> judge(places, place));
     }
+  }
+
+  private void judgeCpu(List<Pulse> live) {
+    Map<Crew, Integer> margins = new HashMap<>();
+    for (Pulse pulse : live) {
+      var crew = new Crew(pulse.node.address().host(), pulse.node.role());
+      margins.merge(crew, pulse.starved ? 1 : -1, Integer::sum);
+    }
+    margins.values().removeIf(margin -> margin <= 0);
+    Set<String> machines = margins.keySet().stream().map(Crew::machine).collect(toSet());
+    List<Pulse> onThem =
+        live.stream().filter(pulse -> machines.contains(pulse.node.address().host())).toList();
+    shortOfCpu = 2 * onThem.size() > live.size();
+    (shortOfCpu ? live : onThem).forEach(pulse -> pulse.shortAt = ticks.now());
   }
 
   /**

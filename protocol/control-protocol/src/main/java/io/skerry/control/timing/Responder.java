@@ -45,7 +45,8 @@ public final class Responder {
 
   private void receive(Address from, TimingMessage message) {
     if (message instanceof TimingMessage.Ping(long sentNanos)) {
-      channel.send(
+      // The rest of a long turn would delay the answer, and be in none of the work that it states.
+      channel.sendNow(
           from,
           new TimingMessage.Pong(
               sentNanos, loop.busyNanos(), diskNanos.getAsLong(), network.packetsTo(from)));
