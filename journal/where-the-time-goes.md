@@ -1,0 +1,60 @@
+# Where the time of Tidewire's day goes
+
+The day has no end, so its "time" is the cores that it keeps busy, and the wait of each request. [The national day](national-day.md) has tables of its own.
+
+## The limit
+
+This is what the hardware would need for a second of the day if only unavoidable work were done. Each price was measured alone on this kind of machine, with warm caches, except the two that are marked as guesses.
+
+| Work in a second | Price | Cores, 12 nodes | 150 nodes |
+| --- | --- | --: | --: |
+| 2M samples of remote write: Snappy, a hash, a look-up | [190 ns](cost-of-a-sample.md#the-roofline) | 0.38 | 0.38 |
+| 3M points of lines, 2M of them gzipped | 29 ns, and 18 to inflate | 0.12 | 0.12 |
+| 11,100 requests: one receive and one send | [25 µs](cost-of-a-request.md) | 0.28 | 0.28 |
+| 25 ticks: each gateway sends each storage node a frame | 25 µs | 0.02 | 0.28 |
+| 25 ticks of each storage node, as a thread in C | [144 µs](cold-loops.md) | 0.04 | 0.54 |
+| The log's three synced copies: what its journals' threads take now | | 0.18 | 0.20 |
+| 5M points into a buffer, and then a file | 30 ns, a guess | 0.15 | 0.15 |
+| 28 reads that go to every node, and 190 that go to one | 50 µs for a message and its answer | 0.03 | 0.22 |
+| Scanning and answering | A guess, at 5 ns a series | 0.1 | 0.1 |
+| **In all** | | **1.3** | **2.3** |
+
+Twice the limit would be 1.9M and 1.1M points per CPU-second. The aims are 0.8M and 0.5M.
+
+A shuffled write's limit is half a tick, four messages and a sync: about 22 ms with ticks of 40 ms.
+
+## After the first redesigns
+
+These are [one numbering](one-numbering.md), [the buffer in columns](buffer-in-columns.md), [cheaper requests](cost-of-a-request.md) and gathered log leaders.
+ddeeaa8b and 0.8.0 took turns three times on a machine that ran nothing else, for 60 s and then 30 measured. No answer was wrong. In the runs marked * the host took 3.5 to 5.3 cores.
+
+| | 12 nodes | 0.8.0 | 150 nodes | 0.8.0 |
+| --- | --- | --- | --- | --- |
+| M points per CPU-second | 0.49, 0.49, 0.36* | 0.37, 0.40, 0.40 | 0.29, 0.31, 0.24* | 0.23, 0.22, 0.20* |
+| Cores in calm runs: gateways; log; storage | 3.4; 0.8; 5.2 | 4.9; 1.0; 6.4 | 4.1; 1.7; 8.9 | 5.5; 2.3; 12.4 |
+| The slowest sender's p99, ms | 97, 122, 194* | 113, 110, 62 | 121, 97, 982* | 898, 511, 29,770* |
+| A board of the fleet, s | 0.5, 0.6, 2.1* | 1.1, 1.8, 1.4 | 2.5, 2.3, 30* | 6.8, 7.8, 26* |
+
+That is seven and six times the limit.
+
+`tools/bench/profile` then read every thread's time on a core and in the queue for one, in seconds 86 to 116 of one run of each shape at 93699278. The rest of a thread's time is sleep.
+The profiler that ran beside it adds about a seventh, and makes compilers work again.
+
+| Cores | 12 nodes: ran | Queued | 150 nodes: ran | Queued |
+| --- | --: | --: | --: | --: |
+| Gateways: HTTP, parsing and packing | 3.19 | 0.84 | 3.29 | 2.73 |
+| Gateways: loops | 0.78 | 0.28 | 1.32 | 0.77 |
+| Gateways: reads | 0.34 | 0.14 | 0.41 | 0.66 |
+| The log: loops | 0.67 | 0.25 | 1.27 | 1.14 |
+| The log: journals and files | 0.48 | 0.15 | 0.98 | 0.83 |
+| Storage: loops | 1.84 | 0.60 | 5.22 | 14.25 |
+| Storage: scans | 2.86 | 2.50 | 3.63 | 18.38 |
+| Storage: flushes, indexes, files and the store | 1.14 | 0.36 | 0.38 | 0.57 |
+| Compilers | 0.35 | 0.13 | 2.28 | 6.94 |
+| Collectors | 0.34 | 0.10 | 0.34 | 0.23 |
+
+- **The machine computes.** The threads that work on disks take under a seventh of the time, and the kernel's sockets about a sixth of a storage loop's.
+- **On 150 nodes, work comes in bursts.** A third of the cores are idle, and yet a storage loop waits nearly three times as long for a core as it runs. A tick wakes all 150 at once, and so does a read of the fleet.
+- **The start is the hard case.** With no core stolen, writes on 150 nodes began 2 s behind, and 758 panels were refused in the first 45 s.
+
+So each part must be given less to do, and above all the storage loops, the scans and the gateways' parsers.
