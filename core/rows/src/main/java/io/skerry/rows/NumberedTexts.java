@@ -6,6 +6,7 @@ import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Distinct keys and schemas, numbered from 0 in order of arrival. One thread adds to it. Another
@@ -71,12 +72,45 @@ public final class NumberedTexts {
 
   /** The text's number, which is the next one if it is new or {@link #UNKNOWN}. */
   public int intern(Slice text) {
-    if (text.equals(UNKNOWN)) {
-      return add(text, 0x9E37_79B1 * count);
+    return intern(text, null);
+  }
+
+  /** Interns what {@link #pack} has returned, but for so many of its first texts. */
+  public void internPacked(Slice texts, int skipped) {
+    var source = new PackedTexts.Source(texts);
+    for (int index = 0; source.next(); index++) {
+      if (index >= skipped) {
+        intern(source.text(), source);
+      }
     }
-    int hash = hasher.shortHash(text);
-    int found = find(hash, text);
-    return found == ABSENT ? add(text, hash) : found;
+  }
+
+  /** Makes room for so many texts in all, which take so many bytes when they are packed. */
+  public void reserve(int texts, int packedBytes) {
+    long[] known = entries;
+    if (texts > known.length) {
+      entries = Arrays.copyOf(known, texts);
+    }
+    if (4L * texts > 3L * slots.length) {
+      refile(texts + texts / 2);
+    }
+    packed.reserve(packedBytes);
+  }
+
+  private int intern(Slice text, PackedTexts.@Nullable Source source) {
+    boolean unknown = text.equals(UNKNOWN);
+    int hash = unknown ? 0x9E37_79B1 * count : hasher.shortHash(text);
+    int found = unknown ? ABSENT : find(hash, text);
+    return found == ABSENT ? add(text, hash, source) : found;
+  }
+
+  /**
+   * For the thread that adds: visits those of a text's labels that may be in no earlier text. Over
+   * all texts, that is every label.
+   */
+  public void visitNewLabels(int number, PackedTexts.LabelVisitor visitor) {
+    int end = number + 1 < count ? (int) entries[number + 1] : packed.size();
+    packed.visitOwnLabels((int) entries[number], end, visitor);
   }
 
   /** A text, which is valid until {@code scratch} is used again. */
@@ -146,7 +180,7 @@ public final class NumberedTexts {
     return number -> number >>> 6 < bits.length && (bits[number >>> 6] & 1L << number) != 0;
   }
 
-  /** A range of the texts, for {@link PackedTexts#unpack}. */
+  /** A range of the texts, for {@link #internPacked}. */
   public Slice pack(int from, int to) {
     PackedTexts out = new PackedTexts();
     ByteWriter scratch = new ByteWriter();
@@ -188,13 +222,14 @@ public final class NumberedTexts {
     return ABSENT;
   }
 
-  private int add(Slice text, int hash) {
+  private int add(Slice text, int hash, PackedTexts.@Nullable Source source) {
     Invariant.check(count < NUMBER_MASK, "a full table takes no more texts");
     if (count == entries.length) {
       long[] full = entries;
       entries = Arrays.copyOf(full, count + 4 + count / 8);
     }
-    entries[count] = (long) hash << Integer.SIZE | packed.append(text);
+    int offset = source == null ? packed.append(text) : packed.append(source);
+    entries[count] = (long) hash << Integer.SIZE | offset;
     if (mayBeKey(count) && ReplicaMarks.seriesOf(text).length() < text.length()) {
       int word = count >>> 6;
       long[] bits = marked;
@@ -206,15 +241,19 @@ public final class NumberedTexts {
     spelledBytes += text.length();
     labelCount += labelCount(count);
     if (4L * (count + 1) > 3L * slots.length) {
-      slots = new int[slots.length + slots.length / 2];
-      for (int number = 0; number < count; number++) {
-        file(number);
-      }
+      refile(slots.length + slots.length / 2);
     }
     file(count);
     int number = count;
     count = number + 1;
     return number;
+  }
+
+  private void refile(int slotCount) {
+    slots = new int[slotCount];
+    for (int number = 0; number < count; number++) {
+      file(number);
+    }
   }
 
   private void file(int number) {

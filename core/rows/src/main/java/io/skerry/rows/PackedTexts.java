@@ -4,7 +4,6 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
-import java.util.function.Consumer;
 
 /**
  * Keys and schemas end to end, where a label that an earlier key had is only a reference to it. One
@@ -32,29 +31,109 @@ public final class PackedTexts {
    */
   private int[] recent = new int[RECENT_MIN];
 
-  /** Gives each text of what {@link #all} returned. A text is valid during its call. */
-  public static void unpack(Slice packed, Consumer<Slice> texts) {
-    byte[] array = packed.toArray();
-    ByteWriter text = new ByteWriter();
-    for (int at = 0; at < array.length; text.reset()) {
-      at = read(array, at, text);
-      texts.accept(text.slice());
+  /** Hears of a label where it lies. */
+  @FunctionalInterface
+  public interface LabelVisitor {
+    void visit(byte[] array, int offset, int length);
+  }
+
+  /** A cursor over what {@link #all} has returned, for one copy of its texts. */
+  static final class Source {
+    private static final int COPIES_MAX = 8 << 10;
+
+    private final byte[] array;
+    private final ByteWriter text = new ByteWriter();
+
+    /** By the low bits of a label's offset here: that offset above the one in the copy. */
+    private final long[] copies;
+
+    private int start;
+    private int end;
+
+    Source(Slice packed) {
+      array = packed.toArray();
+      copies = new long[Math.min(COPIES_MAX, Integer.highestOneBit(array.length | 1))];
+    }
+
+    boolean next() {
+      start = end;
+      text.reset();
+      end = start < array.length ? read(array, start, text) : start;
+      return end > start;
+    }
+
+    /** Valid until the next. */
+    Slice text() {
+      return text.slice();
     }
   }
 
   /** Returns the text's offset. */
   int append(Slice text) {
-    if (size > BYTES_PER_RECENT * recent.length && recent.length < RECENT_MAX) {
-      growRecent();
-    }
-    int offset = size;
     boolean labels = isRunOfLabels(text);
-    write(text.length() << 1 | (labels ? 1 : 0), labels ? Slice.EMPTY : text);
+    int offset = begin(text, labels);
     for (int at = text.offset(), end; labels && at < text.end(); at = end) {
       end = labelEnd(text.array(), at);
       appendLabel(text.array(), at, end);
     }
     return offset;
+  }
+
+  /** The same for a source's text. A label that it has had before need not be looked for. */
+  int append(Source source) {
+    byte[] array = source.array;
+    boolean labels = (array[source.start] & 1) != 0;
+    int offset = begin(source.text(), labels);
+    int at = source.start + Bytes.varLongSize(varIntAt(array, source.start));
+    while (labels && at < source.end) {
+      int reference = varIntAt(array, at);
+      int label = reference == 0 ? at + 1 : reference;
+      int slot = label & (source.copies.length - 1);
+      long copy = source.copies[slot];
+      if (copy >>> Integer.SIZE == label) {
+        write((int) copy, Slice.EMPTY);
+      } else {
+        int copied = appendLabel(array, label, labelEnd(array, label));
+        source.copies[slot] = (long) label << Integer.SIZE | copied;
+      }
+      at = reference == 0 ? labelEnd(array, label) : at + Bytes.varLongSize(reference);
+    }
+    return offset;
+  }
+
+  private int begin(Slice text, boolean labels) {
+    if (size > BYTES_PER_RECENT * recent.length && recent.length < RECENT_MAX) {
+      growRecent();
+    }
+    int offset = size;
+    write(text.length() << 1 | (labels ? 1 : 0), labels ? Slice.EMPTY : text);
+    return offset;
+  }
+
+  /** Makes room for so many bytes in all. */
+  void reserve(int capacity) {
+    byte[] array = bytes;
+    if (capacity > array.length) {
+      bytes = Arrays.copyOf(array, capacity);
+    }
+  }
+
+  /** Visits those labels of the text at an offset that are not references. */
+  void visitOwnLabels(int offset, int end, LabelVisitor visitor) {
+    byte[] array = bytes;
+    int at = offset + Bytes.varLongSize(varIntAt(array, offset));
+    while (hasLabels(offset) && at < end) {
+      int reference = varIntAt(array, at);
+      int next = reference == 0 ? labelEnd(array, at + 1) : at + Bytes.varLongSize(reference);
+      if (reference == 0) {
+        visitor.visit(array, at + 1, next - at - 1);
+      }
+      at = next;
+    }
+  }
+
+  int size() {
+    return size;
   }
 
   /** Adds the text at an offset to {@code out}. */
@@ -169,7 +248,8 @@ public final class PackedTexts {
     return array[offset] + array[Math.min(offset + 32, array.length - 1)];
   }
 
-  private void appendLabel(byte[] key, int from, int to) {
+  /** Returns the offset by which a later text can refer to it. */
+  private int appendLabel(byte[] key, int from, int to) {
     int hash = hashOf(key, from, to);
     int pair = hash & (recent.length - 2);
     int first = recent[pair];
@@ -181,7 +261,9 @@ public final class PackedTexts {
       recent[pair] = found == 0 ? (hash & ~OFFSET_MASK) | (size + 1) : found;
       recent[pair + 1] = first;
     }
+    int offset = found == 0 ? size + 1 : found & OFFSET_MASK;
     write(found & OFFSET_MASK, found == 0 ? new Slice(key, from, to - from) : Slice.EMPTY);
+    return offset;
   }
 
   /** A label has its lengths in it, so none is the start of another. */

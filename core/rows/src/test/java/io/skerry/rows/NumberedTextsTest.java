@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -27,10 +29,24 @@ class NumberedTextsTest {
       assertThat(table.text(numbers.get(text), scratch)).isEqualTo(text);
       assertThat(possibleNames(text)).hasSizeLessThanOrEqualTo(2 * text.length());
     }
-    List<Slice> unpacked = new ArrayList<>();
-    PackedTexts.unpack(
-        table.pack(7, table.count()), text -> unpacked.add(Slice.of(text.toArray())));
-    assertThat(unpacked).isEqualTo(List.copyOf(numbers.keySet()).subList(7, numbers.size()));
+    var copy = new NumberedTexts(new Digests(2));
+    copy.internPacked(table.pack(0, 1000), 0);
+    copy.reserve(table.count(), 0);
+    copy.internPacked(table.pack(7, table.count()), 1000 - 7);
+    assertThat(copy.count()).isEqualTo(numbers.size());
+    Set<Slice> labels = new HashSet<>();
+    numbers.forEach(
+        (text, number) -> {
+          assertThat(copy.text(number, scratch)).isEqualTo(text);
+          assertThat(copy.tryFind(text)).isEqualTo(number);
+          copy.visitNewLabels(
+              number, (array, at, length) -> labels.add(new Slice(array, at, length)));
+          byte[] key = text.toArray();
+          for (int at = 0, end; copy.mayBeKey(number) && at < key.length; at = end) {
+            end = Keys.textEnd(key, Keys.textEnd(key, at));
+            assertThat(labels.contains(new Slice(key, at, end - at))).isTrue();
+          }
+        });
   }
 
   @Test

@@ -50,28 +50,23 @@ final class KeyIndexWriter {
   /** Adds the next key. A label that the key before has in the same position extends that range. */
   void add(byte[] bytes, int start, int end) {
     coarsestMillis = Math.max(coarsestMillis, RollupMark.resolutionOf(bytes, start, end - start));
-    byte[] last = keys.last().array();
-    int lastEnd = keys.last().size();
-    int old = lastEnd == 0 ? 0 : LabelKeys.labelEnd(last, 0);
-    int now = start == end ? end : LabelKeys.labelEnd(bytes, start);
-    if (start < end) {
+    int rank = keys.count();
+    keys.add(bytes, start, end);
+    if (start < end && !keys.repeatsLabel(0)) {
       names.addFirstOf(bytes, start, names.leading);
     }
-    for (int position = 0; now < end; position++) {
-      int nowEnd = LabelKeys.labelEnd(bytes, now);
-      int oldEnd = old < lastEnd ? LabelKeys.labelEnd(last, old) : old;
-      if (position == openRanges.size()) {
+    for (int position = 1; position < keys.labelCount(); position++) {
+      if (position > openRanges.size()) {
         openRanges.add(0);
       }
-      if (Arrays.equals(last, old, oldEnd, bytes, now, nowEnd)) {
-        postings.extend(openRanges.get(position));
+      if (keys.repeatsLabel(position)) {
+        postings.extend(openRanges.get(position - 1));
       } else {
-        openRanges.set(position, postings.startRange(terms.intern(bytes, now, nowEnd), count()));
+        int from = start + keys.labelEnd(position - 1);
+        int term = terms.intern(bytes, from, start + keys.labelEnd(position));
+        openRanges.set(position - 1, postings.startRange(term, rank));
       }
-      old = oldEnd;
-      now = nowEnd;
     }
-    keys.add(bytes, start, end);
   }
 
   /** About the size in a file. */

@@ -2,6 +2,7 @@ package io.skerry.lsm.file;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.file.StoredIndex.Table;
@@ -30,11 +31,18 @@ final class StringTableWriter {
   static final int COUNT_MAX = (1 << COUNT_BITS) - 1;
 
   private static final int SKIP_MAX = (END >>> COUNT_BITS) - 1;
+  private static final int EDIT_HEAD_BYTES_MAX = 16;
 
   private final ByteWriter blocks = new ByteWriter();
   private final IntList blockStarts = new IntList();
   private final ByteWriter last = new ByteWriter();
   private int count;
+
+  /** For each label of the last string: where it ends, and whether the one before had it there. */
+  private final IntList labelEnds = new IntList();
+
+  private final IntList repeats = new IntList();
+  private int labelCount;
 
   /** The end of the last edit, in the string being added. */
   private int edited;
@@ -47,19 +55,29 @@ final class StringTableWriter {
     return blocks.size();
   }
 
-  /** The string that was added last. */
-  ByteWriter last() {
-    return last;
+  /** Of the string that was added last, like those that follow. */
+  int labelCount() {
+    return labelCount;
+  }
+
+  /** From the string's start. */
+  int labelEnd(int position) {
+    return labelEnds.get(position);
+  }
+
+  boolean repeatsLabel(int position) {
+    return repeats.get(position) != 0;
   }
 
   void add(byte[] bytes, int start, int end) {
     Invariant.check(end - start <= BYTES_MAX, "a file has no key that its reader would refuse");
+    int size = blocks.size();
+    writeEdits(bytes, start, end);
     if (count++ % Table.BLOCK_ENTRIES == 0) {
-      blockStarts.add(blocks.size());
+      blocks.setSize(size);
+      blockStarts.add(size);
       blocks.writeVarInt(end - start);
       blocks.write(bytes, start, end - start);
-    } else {
-      writeEdits(bytes, start, end);
     }
     last.reset();
     last.write(bytes, start, end - start);
@@ -77,38 +95,49 @@ final class StringTableWriter {
 
   /** Compares label by label, so that one of another length does not put the rest out of step. */
   private void writeEdits(byte[] bytes, int start, int end) {
-    byte[] previous = last.array();
-    int previousEnd = last.size();
     edited = start;
     int old = 0;
-    int now = start;
-    while (old < previousEnd && now < end) {
-      int oldEnd = LabelKeys.labelEnd(previous, old);
-      int nowEnd = LabelKeys.labelEnd(bytes, now);
-      int same = Arrays.mismatch(previous, old, oldEnd, bytes, now, nowEnd);
-      if (same >= 0) {
-        writeEdit(bytes, now + same, oldEnd - old - same, nowEnd - now - same);
+    int paired = start;
+    int position = 0;
+    for (int now = start, nowEnd; now < end; now = nowEnd, position++) {
+      nowEnd = LabelKeys.labelEnd(bytes, now);
+      if (position == labelEnds.size()) {
+        labelEnds.add(0);
+        repeats.add(0);
       }
-      old = oldEnd;
-      now = nowEnd;
+      int same = 0;
+      if (position < labelCount) {
+        int oldEnd = labelEnds.get(position);
+        same = Arrays.mismatch(last.array(), old, oldEnd, bytes, now, nowEnd);
+        if (same >= 0) {
+          writeEdit(bytes, now + same, oldEnd - old - same, nowEnd - now - same);
+        }
+        old = oldEnd;
+        paired = nowEnd;
+      }
+      labelEnds.set(position, nowEnd - start);
+      repeats.set(position, same >>> 31);
     }
-    if (old < previousEnd || now < end) {
-      writeEdit(bytes, now, previousEnd - old, end - now);
+    labelCount = position;
+    if (old < last.size() || paired < end) {
+      writeEdit(bytes, paired, last.size() - old, end - paired);
     }
     blocks.writeByte(END);
   }
 
   private void writeEdit(byte[] bytes, int at, int dropped, int added) {
     int skip = at - edited;
+    byte[] out = blocks.reserve(EDIT_HEAD_BYTES_MAX + added + Bytes.SHORT_COPY);
+    int size = blocks.size();
     if (dropped == added && added <= COUNT_MAX && skip <= SKIP_MAX) {
-      blocks.writeByte(skip << COUNT_BITS | added);
+      out[size++] = (byte) (skip << COUNT_BITS | added);
     } else {
-      blocks.writeByte(SPLICE);
-      blocks.writeVarInt(skip);
-      blocks.writeVarInt(dropped);
-      blocks.writeVarInt(added);
+      out[size++] = SPLICE;
+      size = Bytes.putVarLong(out, size, skip);
+      size = Bytes.putVarLong(out, size, dropped);
+      size = Bytes.putVarLong(out, size, added);
     }
-    blocks.write(bytes, at, added);
+    blocks.setSize(Bytes.copyWithSlack(bytes, at, out, size, added));
     edited = at + added;
   }
 }

@@ -76,19 +76,31 @@ final class TimeRunsWriter {
 
   /** Divides by the largest of 1, 10^3, 10^6 and 10^9 that leaves no remainder, and names it. */
   private static int divideByUnit(long[] values, int count) {
-    for (int unit = 0; unit < 3; unit++) {
-      long remainders = 0;
-      for (int index = 0; index < count; index++) {
-        remainders |= values[index] % 1000;
-      }
-      if (remainders != 0) {
-        return unit;
-      }
-      for (int index = 0; index < count; index++) {
-        values[index] /= 1000;
+    int unit = 0;
+    if (areMultiples(values, count, 1_000_000)) {
+      divide(values, count, 1_000_000);
+      unit = 2;
+    }
+    if (areMultiples(values, count, 1000)) {
+      divide(values, count, 1000);
+      unit++;
+    }
+    return unit;
+  }
+
+  private static boolean areMultiples(long[] values, int count, int divisor) {
+    for (int index = 0; index < count; index++) {
+      if (values[index] % divisor != 0) {
+        return false;
       }
     }
-    return 3;
+    return true;
+  }
+
+  private static void divide(long[] values, int count, int divisor) {
+    for (int index = 0; index < count; index++) {
+      values[index] /= divisor;
+    }
   }
 
   /** Adds the bodies and then the records to the pages. */

@@ -12,6 +12,7 @@ import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.regex.Regex;
 import io.skerry.write.SeriesMessage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,20 +34,28 @@ final class FirstPoint {
   /** One point is enough, so a long series of strings need not be read whole. */
   private static final Guard STRINGS = new Guard(64);
 
+  /** Nearly every series has a point just before, and a long range would open every file. */
+  private static final List<Duration> RANGES =
+      List.of(Duration.ofMinutes(1), Duration.ofMinutes(20), SeriesMessage.WINDOW);
+
   private FirstPoint() {}
 
   static boolean is(SeriesMessage.Probe probe, SeriesSnapshot region) {
     String keptApart = Regex.quote(NameKeptApart.of(probe.metric(), "")) + ".+";
-    return isFirstOf(Matcher.metric(probe.metric()), probe, region)
-        && isFirstOf(
-            Matcher.accepted(Matcher.Type.REGEX, Labels.METRIC_NAME, keptApart), probe, region);
+    List<Matcher> metrics =
+        List.of(
+            Matcher.metric(probe.metric()),
+            Matcher.accepted(Matcher.Type.REGEX, Labels.METRIC_NAME, keptApart));
+    return RANGES.stream()
+        .allMatch(
+            range -> metrics.stream().allMatch(metric -> isFirstOf(metric, range, probe, region)));
   }
 
   private static boolean isFirstOf(
-      Matcher metric, SeriesMessage.Probe probe, SeriesSnapshot region) {
+      Matcher metric, Duration range, SeriesMessage.Probe probe, SeriesSnapshot region) {
     List<Matcher> matchers = new ArrayList<>(List.of(metric));
     Keys.decode(probe.key()).forEach((name, value) -> matchers.add(Matcher.equal(name, value)));
-    long window = SeriesMessage.WINDOW.toNanos();
+    long window = range.toNanos();
     long nanos = Math.max(probe.nanos(), Long.MIN_VALUE + window);
     var earlier =
         new Selection(

@@ -155,6 +155,9 @@ public record StoredTable(
         usable
             .map(prefix -> prefix.copy(state.count, hasher))
             .orElseGet(() -> new SeriesTable(state.id, hasher));
+    table
+        .texts()
+        .reserve(state.count, segments.stream().mapToInt(Segment::bytes).sum() + tail.length());
     int first = 0;
     for (Segment segment : segments) {
       if (table.count() < segment.end) {
@@ -196,13 +199,8 @@ public record StoredTable(
 
   /** Adds the texts that the table lacks, of some that begin at a number. */
   private static void add(Slice packed, int first, SeriesTable table) {
-    int[] number = {first};
-    PackedTexts.unpack(
-        packed,
-        text -> {
-          if (number[0]++ == table.count()) {
-            table.texts().intern(text);
-          }
-        });
+    if (first <= table.count()) {
+      table.texts().internPacked(packed, table.count() - first);
+    }
   }
 }
