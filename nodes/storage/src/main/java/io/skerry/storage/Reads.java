@@ -3,6 +3,7 @@ package io.skerry.storage;
 import io.skerry.base.env.Loop;
 import io.skerry.control.StorageLink;
 import io.skerry.logclient.Log;
+import io.skerry.query.ReadSettings;
 import io.skerry.query.node.RegionSource;
 import io.skerry.query.protocol.ReadIndex;
 import io.skerry.query.protocol.SummaryUpdate;
@@ -183,7 +184,7 @@ final class Reads implements RegionSource {
       if (confirming != null) {
         confirming.cancel();
       }
-      wanted.forEach(Wanted::refuse);
+      wanted.forEach(Wanted::giveUp);
     }
   }
 
@@ -263,10 +264,21 @@ final class Reads implements RegionSource {
       pinning.add(answer);
     }
 
+    /** The wait has outlasted a pause between two loads, so the store is not back. */
+    void giveUp() {
+      region
+          .storeFaultLasting(ReadSettings.PATIENCE)
+          .ifPresentOrElse(fault -> refuse(new AwaitsStore(region.id(), fault)), this::refuse);
+    }
+
     void refuse() {
+      refuse(notHere(region.id()));
+    }
+
+    private void refuse(Answer refusal) {
       if (!answered) {
         region.data().stopAwaiting(this);
-        answer(Optional.of(notHere(region.id())));
+        answer(Optional.of(refusal));
       }
     }
   }

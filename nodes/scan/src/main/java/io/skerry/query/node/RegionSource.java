@@ -74,4 +74,7 @@ public interface RegionSource {
    * first child if the region is split.
    */
   record NotHere(int region, Optional<Address> leader, int firstChild) implements Answer {}
+
+  /** Its leader has long been without the object store, so asking again would be in vain. */
+  record AwaitsStore(int region, String fault) implements Answer {}
 }

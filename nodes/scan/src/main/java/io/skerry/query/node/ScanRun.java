@@ -126,6 +126,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
         case Pinned here -> pinned.add(here);
         case RegionSource.NotHere away ->
             refused.add(new ReadMessage.Refusal(away.region(), away.leader(), away.firstChild()));
+        case RegionSource.AwaitsStore(int region, String fault) -> failForStore(region, fault);
       }
     }
     if (!refused.isEmpty()) {
@@ -147,6 +148,15 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
         pages.refuse(refused, false);
       }
       attempt.start();
+    }
+  }
+
+  private void failForStore(int region, String fault) {
+    if (!ended) {
+      fail(
+          QueryException.Kind.TIMEOUT,
+          "region %d cannot be read until the object store or its last leader is back: %s"
+              .formatted(region, fault));
     }
   }
 

@@ -57,6 +57,8 @@ public final class Region {
   /** Why the last load of a manifest or a table must wait for the store; empty if it need not. */
   private String storeFault = "";
 
+  private long storeFaultSinceNanos;
+
   /** Whether the node's memory has room for this region's replay, as last reviewed. */
   private boolean mayReplay = true;
 
@@ -151,6 +153,18 @@ public final class Region {
   public boolean awaitsStore() {
     return (!storeFault.isEmpty() && (!loaded() || data.table().isLacking()))
         || (role instanceof Leader leader && leader.lifecycle().awaitsParentInVain());
+  }
+
+  /** What the store has said, if this leader has awaited its manifest or table for so long. */
+  public Optional<String> storeFaultLasting(Duration time) {
+    long thenNanos = services.loop().nowNanos() - time.toNanos();
+    return role instanceof Leader leader
+            && !storeFault.isEmpty()
+            && awaitsStore()
+            && thenNanos - storeFaultSinceNanos >= 0
+            && thenNanos - leader.claim().sinceNanos() >= 0
+        ? Optional.of(storeFault)
+        : Optional.empty();
   }
 
   /** Whether the region is to be led here, and is still without its manifest. */
@@ -280,6 +294,7 @@ public final class Region {
 
   /** Neither the store nor this node's disk gives it the manifest or the table. */
   void onStoreStalled(String cause) {
+    storeFaultSinceNanos = storeFault.isEmpty() ? services.loop().nowNanos() : storeFaultSinceNanos;
     storeFault = cause;
     if (role instanceof Leader leader) {
       reportIfAwaitingStore(leader);

@@ -18,6 +18,7 @@ import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -99,6 +100,29 @@ final class StoreOutageTest {
     s1.kill();
     cluster.start(s1);
     clients.readEveryRegion(ofSeconds(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReadOfADeadNodesRegionsSoonFailsAndNamesTheStore(boolean storeHangs) {
+    start(0, 0, 1 << 20);
+    world.store().setErrorChance(1);
+    world.hosts().forEach(host -> world.store().silence(host.id(), storeHangs));
+    s1.kill();
+    for (Duration limit : List.of(ofSeconds(22), ofSeconds(4))) {
+      List<Boolean> outcome = new ArrayList<>();
+      clients.readEveryRegion(outcome::add);
+      world.await("the read's end", limit, () -> !outcome.isEmpty());
+      assertThat(outcome).containsExactly(false);
+      assertThat(cluster.history().failedReads().getLast().reason()).contains("the object store");
+    }
+
+    world.store().setErrorChance(0);
+    world.hosts().forEach(host -> world.store().silence(host.id(), false));
+    List<Boolean> outcome = new ArrayList<>();
+    clients.readEveryRegion(outcome::add);
+    world.await("the read's end", PATIENCE, () -> !outcome.isEmpty());
+    assertThat(outcome).containsExactly(true);
   }
 
   @Test
