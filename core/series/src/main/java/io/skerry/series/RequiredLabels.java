@@ -19,6 +19,15 @@ public record RequiredLabels(List<AnyOf> all) {
   /** A series must have one of these. */
   @SuppressWarnings("ArrayRecordComponent")
   public record AnyOf(long[] hashes) {
+    private boolean mayBeIn(LongPredicate present) {
+      for (long hash : hashes) {
+        if (present.test(hash)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
     private long whereMayBe(LongUnaryOperator present) {
       long places = 0;
       for (long hash : hashes) {
@@ -50,7 +59,12 @@ public record RequiredLabels(List<AnyOf> all) {
 
   /** False only if no series whose hashes are all {@code present} can match. */
   public boolean mayBeIn(LongPredicate present) {
-    return whereMayBe(hash -> present.test(hash) ? 1 : 0) != 0;
+    for (int i = 0; i < all.size(); i++) {
+      if (!all.get(i).mayBeIn(present)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The same for up to 64 sets at once, with a bit for each. */

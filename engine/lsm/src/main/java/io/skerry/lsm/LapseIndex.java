@@ -23,6 +23,10 @@ public final class LapseIndex {
     return lapses;
   }
 
+  boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
   /** The cutoffs of those that cover a file, and may hide its points from a time on. */
   List<Cutoffs> in(FileInfo file, long minNanos) {
     return entries.isEmpty() ? List.of() : after(file.lapsesBefore(), minNanos, file::overlaps);

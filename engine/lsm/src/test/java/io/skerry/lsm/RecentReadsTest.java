@@ -10,6 +10,7 @@ import io.skerry.rows.Digests;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Schema;
 import io.skerry.rows.Spellings;
+import io.skerry.series.Floats;
 import io.skerry.series.GroupedValues;
 import io.skerry.series.Grouper;
 import io.skerry.series.Labels;
@@ -23,11 +24,13 @@ import io.skerry.series.SeriesSnapshot;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -176,6 +179,9 @@ final class RecentReadsTest {
     var fromInstant = Model.read(moment.view, range.withFirstInstant(instant), new PromQl());
     assertThat(needed(fromInstant, instant)).isEqualTo(needed(expected, instant));
 
+    checkFloats(moment.view, range);
+    checkFloats(moment.view, range.withFirstInstant(instant));
+
     Selection latest = range.withNeed(Selection.Need.LATEST_NUMBER);
     assertThat(needed(Model.read(moment.view, latest, new PromQl()), max))
         .isEqualTo(needed(expected, max));
@@ -184,6 +190,22 @@ final class RecentReadsTest {
             needed(expected, max).entrySet().stream()
                 .map(each -> zoneOf(each.getKey()) + " " + asFloat(each.getValue().lastEntry()))
                 .toList());
+  }
+
+  /** PromQL reads floats where a cursor has them, and those are gathered in another way. */
+  private void checkFloats(SeriesSnapshot view, Selection selection) {
+    try (SeriesCursor series = view.open(selection, new PromQl())) {
+      while (series.next()) {
+        Floats floats = series.floats();
+        Points points = series.points();
+        if (floats != null) {
+          assertThat(Arrays.copyOf(floats.timestamps(), floats.size()))
+              .isEqualTo(Arrays.copyOf(points.timestamps(), points.size()));
+          assertThat(Arrays.copyOf(floats.values(), floats.size()))
+              .isEqualTo(IntStream.range(0, points.size()).mapToDouble(points::number).toArray());
+        }
+      }
+    }
   }
 
   private static double asFloat(Map.Entry<Long, Object> point) {

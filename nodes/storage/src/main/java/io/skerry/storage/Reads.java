@@ -264,7 +264,7 @@ final class Reads implements RegionSource {
       pinning.add(answer);
     }
 
-    /** The wait has outlasted a pause between two loads, so the store is not back. */
+    /** The wait has outlasted the pause between two loads, so the fault is no old news. */
     void giveUp() {
       region
           .storeFaultLasting(ReadSettings.PATIENCE)

@@ -46,43 +46,6 @@ final class BlockWriter {
     return OF_THREAD.get().block(tail, rows, slotCount, fieldCount);
   }
 
-  /**
-   * The same for one read of one field, which is quicker. The block is not packed, and knows no
-   * other field, no orders and no text.
-   */
-  static RowBlock writeField(RowTail tail, int rows, int slotCount, int field) {
-    return OF_THREAD.get().blockOfField(tail, rows, slotCount, field);
-  }
-
-  private RowBlock blockOfField(RowTail tail, int rows, int slotCount, int field) {
-    count = rows;
-    char[] ends = startsOfSlots(tail, slotCount);
-    int numbersAt = Long.BYTES * count;
-    int tagsAt = 2 * numbersAt;
-    byte[] bytes = new byte[tagsAt + count + Long.BYTES];
-    long max = Long.MIN_VALUE;
-    boolean hasText = false;
-    for (int row = 0; row < count; row++) {
-      int place = ends[tail.slot(row)]++;
-      long nanos = tail.nanos(row);
-      int tag = reader.read(tail.values, tail.valuesOffset(row), field);
-      hasText |= tag == Values.STRING;
-      max = Math.max(max, nanos);
-      Bytes.putLong(bytes, Long.BYTES * place, nanos);
-      Bytes.putLong(
-          bytes, numbersAt + Long.BYTES * place, tag == Values.STRING ? 0 : reader.number());
-      bytes[tagsAt + place] = (byte) tag;
-    }
-    reader.reset(out.array(), 0);
-    markUnsorted(ends);
-    long[] layout = new long[2 * RowBlock.tagsOf(field + 1)];
-    layout[2 * RowBlock.TIMES + 1] = RowBlock.shape(0, 0, Long.BYTES);
-    layout[2 * RowBlock.numbersOf(field) + 1] = RowBlock.shape(numbersAt, 0, Long.BYTES);
-    layout[2 * RowBlock.tagsOf(field) + 1] = RowBlock.shape(tagsAt, 0, 1);
-    var bounds = new RowBlock.Bounds(Long.MIN_VALUE, max, 1, 0);
-    return new RowBlock(ends, layout, bytes, hasText ? new byte[0] : null, bounds);
-  }
-
   private RowBlock block(RowTail tail, int rows, int slotCount, int fieldCount) {
     count = rows;
     if (rows > sorted.length) {

@@ -3,6 +3,7 @@ package io.skerry.lsm.buffer;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.scan.MetricPart;
+import io.skerry.lsm.scan.RecentFloats;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import java.util.ArrayList;
@@ -12,10 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One field of all of a {@link StreamGroup}'s streams. An entry is a slot. */
 final class GroupPart implements MetricPart {
-  /** A part, and what a read of its ranges makes of each row of the tail. */
   private static final int OBJECT_BYTES = 512;
 
-  private static final int HEAP_PER_TAIL_ROW = 18;
   private static final int USUAL_VALUE_BYTES = 6;
 
   /** For up to this fraction of the slots, rows are not made ready for all. */
@@ -38,8 +37,13 @@ final class GroupPart implements MetricPart {
   private final int tailCount;
   private final RowBlock[] blocks;
 
-  /** Made for the first read of a range. */
-  private @Nullable GroupScan withTail;
+  /** By slot, or null for most. */
+  private boolean @Nullable [] wanted;
+
+  /** Each is made for the first read that needs it. */
+  private @Nullable TailFloats tailFloats;
+
+  private @Nullable GroupScan asStored;
 
   /** Keeps the touching reads from being dropped. */
   @SuppressWarnings("unused")
@@ -58,7 +62,7 @@ final class GroupPart implements MetricPart {
       } else if (field != Schemas.NO_FIELD) {
         var part = new GroupPart(contents, contents.groups[number], field, range, guard);
         parts.add(part);
-        bytes += OBJECT_BYTES + (isLatest ? 0 : (long) HEAP_PER_TAIL_ROW * part.tailCount);
+        bytes += OBJECT_BYTES + (isLatest ? 0 : (long) TailFloats.BYTES_PER_ROW * part.tailCount);
         if (bytes > 3L * guard.batchBytes()) {
           return null;
         }
@@ -144,35 +148,41 @@ final class GroupPart implements MetricPart {
   @Override
   public void willRead(int[] slots, int listed) {
     if (listed > 0 && listed < count / FEW_DIVISOR) {
-      boolean[] wanted = new boolean[count];
+      wanted = new boolean[count];
       for (int at = 0; at < listed; at++) {
         wanted[slots[at]] = true;
       }
-      withTail = GroupScan.of(group, lastOrder, wanted, minNanos, maxNanos, guard);
     }
   }
 
   @Override
-  public long floorNanos(int slot, long instantNanos) {
-    GroupScan rows = withTail();
-    long found = rows.latest(slot, minNanos, instantNanos);
-    return found == GroupScan.NO_ROW ? NO_POINT : rows.nanosOf(found);
+  public void readBack(int slot, RecentFloats into) {
+    (tailFloats != null ? tailFloats : prepareFloats()).readBack(slot, into);
+    for (int block = blocks.length - 1; block >= 0; block--) {
+      if (blocks[block].maxNanos() >= into.fromNanos()) {
+        blocks[block].readBack(slot, lastOrder, field, maxNanos, into);
+      }
+    }
+  }
+
+  private TailFloats prepareFloats() {
+    for (RowBlock block : blocks) {
+      touched += wanted == null && block.maxNanos() >= neededNanos ? block.touchAll(field) : 0;
+    }
+    tailFloats = new TailFloats(tail, tailCount, count, wanted, field, minNanos, maxNanos);
+    return tailFloats;
   }
 
   @Override
   public void read(int slot, long fromNanos, Column into) {
-    withTail().read(slot, field, fromNanos, maxNanos, Integer.MAX_VALUE, into);
-  }
-
-  private GroupScan withTail() {
-    if (withTail == null) {
-      for (RowBlock block : blocks) {
-        touched += block.maxNanos() >= neededNanos ? block.touchAll(field) : 0;
+    if (asStored == null) {
+      boolean[] slots = wanted;
+      if (slots == null) {
+        slots = new boolean[count];
+        Arrays.fill(slots, true);
       }
-      RowBlock[] all = Arrays.copyOf(blocks, blocks.length + 1);
-      all[blocks.length] = BlockWriter.writeField(tail, tailCount, count, field);
-      withTail = new GroupScan(all, lastOrder, guard);
+      asStored = GroupScan.of(group, lastOrder, slots, minNanos, maxNanos, guard);
     }
-    return withTail;
+    asStored.read(slot, field, fromNanos, maxNanos, Integer.MAX_VALUE, into);
   }
 }

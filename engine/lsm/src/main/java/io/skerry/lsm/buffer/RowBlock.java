@@ -2,6 +2,7 @@ package io.skerry.lsm.buffer;
 
 import io.skerry.base.bytes.Bytes;
 import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.scan.RecentFloats;
 import io.skerry.rows.Values;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +83,9 @@ final class RowBlock implements SortedRows {
 
   /** Whether it may have a row of a snapshot in an inclusive range. */
   boolean overlaps(long fromNanos, long toNanos, int snapshotOrder) {
-    return maxNanos >= fromNanos && minNanos <= toNanos && layout[2 * ORDERS] <= snapshotOrder;
+    return maxNanos >= fromNanos
+        && minNanos <= toNanos
+        && (lastOrder <= snapshotOrder || layout[2 * ORDERS] <= snapshotOrder);
   }
 
   boolean hasText() {
@@ -149,7 +152,7 @@ final class RowBlock implements SortedRows {
     for (int index = from; patches > 0 && index < to; index++) {
       long distance = column.numbers()[index] - layout[2 * numbersOf(field)];
       if (distance < patches) {
-        int at = offsetOf(shape) - PATCH_BYTES * ((int) distance + 1);
+        int at = patchAt(shape, distance);
         column.tags()[index] = bytes[at];
         column.numbers()[index] = Bytes.getLong(bytes, at + 1);
       }
@@ -203,6 +206,60 @@ final class RowBlock implements SortedRows {
     }
     into.truncate(index);
     patch(field, into, first, index);
+  }
+
+  /** Adds the needed points of a slot's rows in a snapshot, up to a time. */
+  void readBack(int slot, int snapshotOrder, int field, long toNanos, RecentFloats into) {
+    int start = start(slot);
+    int end = end(slot, snapshotOrder);
+    if (start == end) {
+      return;
+    }
+    boolean ascends = ascends(slot);
+    int cell = into.makeRoom(end - start);
+    long[] times = into.nanos();
+    double[] values = into.values();
+    long fromNanos = into.fromNanos();
+    long enoughNanos = Math.max(fromNanos, into.instantNanos());
+    byte[] all = bytes;
+    long unit = unitNanos;
+    long leastTime = layout[2 * TIMES];
+    long timeShape = layout[2 * TIMES + 1];
+    int timesAt = offsetOf(timeShape);
+    int timeWidth = widthOf(timeShape);
+    long timeMask = mask(timeWidth);
+    int onlyTag = (int) layout[2 * tagsOf(field)];
+    long tagShape = layout[2 * tagsOf(field) + 1];
+    int tagsAt = widthOf(tagShape) == 0 ? -1 : offsetOf(tagShape);
+    long leastNumber = layout[2 * numbersOf(field)];
+    long numberShape = layout[2 * numbersOf(field) + 1];
+    int numbersAt = offsetOf(numberShape);
+    int numberWidth = widthOf(numberShape);
+    long numberMask = mask(numberWidth);
+    int patches = patchesOf(numberShape);
+    for (int row = end - 1; row >= start; row--) {
+      long nanos = unit * (leastTime + (Bytes.getLong(all, timesAt + row * timeWidth) & timeMask));
+      if (nanos >= fromNanos && nanos <= toNanos) {
+        long distance = Bytes.getLong(all, numbersAt + row * numberWidth) & numberMask;
+        times[--cell] = nanos;
+        values[cell] =
+            patches > 0 && distance < patches
+                ? floatOfPatch(patchAt(numberShape, distance))
+                : Column.floatOf(tagsAt < 0 ? onlyTag : all[tagsAt + row], leastNumber + distance);
+      }
+      if (ascends && nanos <= enoughNanos && nanos <= toNanos) {
+        break;
+      }
+    }
+    into.take(cell, ascends);
+  }
+
+  private double floatOfPatch(int at) {
+    return Column.floatOf(bytes[at], Bytes.getLong(bytes, at + 1));
+  }
+
+  private static int patchAt(long shape, long distance) {
+    return offsetOf(shape) - PATCH_BYTES * ((int) distance + 1);
   }
 
   /** Brings a row's time and first value into the cache. The caller must keep the result. */

@@ -265,9 +265,18 @@ public final class Column {
 
   /** A float or a signed integer, and NaN for any other value. */
   public double floatAt(int index) {
-    return tags[index] <= Values.INTEGER
-        ? Values.toDouble(numbers[index], scaleAt(index))
-        : tags[index] == Values.DOUBLE ? Double.longBitsToDouble(numbers[index]) : Double.NaN;
+    return floatOf(tags[index], numbers[index]);
+  }
+
+  /** The same for a stored value. */
+  public static double floatOf(int tag, long number) {
+    return tag <= Values.MAX_SCALE ? Values.toDouble(number, tag) : otherFloatOf(tag, number);
+  }
+
+  private static double otherFloatOf(int tag, long number) {
+    return tag == Values.DOUBLE
+        ? Double.longBitsToDouble(number)
+        : tag == Values.INTEGER ? (double) number : Double.NaN;
   }
 
   private boolean hasOneTag() {

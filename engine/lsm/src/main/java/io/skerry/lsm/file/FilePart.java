@@ -4,6 +4,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.scan.KeyChoice;
 import io.skerry.lsm.scan.MetricPart;
+import io.skerry.lsm.scan.RecentFloats;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import java.util.List;
@@ -21,6 +22,9 @@ public final class FilePart implements MetricPart {
 
   /** They may be let go at any time, as those of a {@link FileScan}. */
   private volatile @Nullable Readers readers;
+
+  /** Made for the first read of floats. */
+  private @Nullable Column decoded;
 
   /** See {@link io.skerry.lsm.scan.Source#partsOf}. */
   public static @Nullable List<MetricPart> of(
@@ -71,14 +75,17 @@ public final class FilePart implements MetricPart {
   @Override
   public void readLatest(int[] entries, int count, Column into) {
     for (int at = 0; at < count; at++) {
-      int entry = entries[at];
-      int index = into.extend(1);
-      long lastNanos = series.lastNanos[entry];
-      if (lastNanos < minNanos) {
-        into.times()[index] = NO_POINT;
-      } else if (lastNanos > maxNanos || !series.tryReadLast(entry, into, index)) {
-        decodeLatest(entry, into, index);
-      }
+      readLatest(entries[at], into);
+    }
+  }
+
+  private void readLatest(int entry, Column into) {
+    int index = into.extend(1);
+    long lastNanos = series.lastNanos[entry];
+    if (lastNanos < minNanos) {
+      into.times()[index] = NO_POINT;
+    } else if (lastNanos > maxNanos || !series.tryReadLast(entry, into, index)) {
+      decodeLatest(entry, into, index);
     }
   }
 
@@ -97,13 +104,41 @@ public final class FilePart implements MetricPart {
   }
 
   @Override
-  public long floorNanos(int entry, long instantNanos) {
+  public void readBack(int entry, RecentFloats into) {
+    long lastNanos = series.lastNanos[entry];
+    if (lastNanos < into.fromNanos()) {
+      return;
+    }
+    Column column = decoded == null ? new Column(false) : decoded;
+    decoded = column;
+    column.clear();
+    long instantNanos = Math.min(into.instantNanos(), maxNanos);
+    if (lastNanos <= instantNanos) {
+      readLatest(entry, column);
+    } else {
+      boolean maySkip = series.chunks[entry] < 0 && instantNanos > into.fromNanos();
+      long floorNanos = maySkip ? floorNanos(entry, instantNanos) : NO_POINT;
+      read(entry, Math.max(floorNanos, into.fromNanos()), column);
+    }
+    int cell = into.makeRoom(column.size());
+    long[] times = into.nanos();
+    double[] values = into.values();
+    long[] stored = column.times();
+    for (int index = column.size() - 1; index >= 0; index--) {
+      times[--cell] = stored[index];
+      values[cell] = column.floatAt(index);
+      if (stored[index] <= instantNanos) {
+        break;
+      }
+    }
+    into.take(cell, false);
+  }
+
+  /** A time up to an instant at which an entry of several chunks has a point, or none. */
+  private long floorNanos(int entry, long instantNanos) {
     long chunk = series.chunks[entry];
     if (series.lastNanos[entry] <= instantNanos) {
       return series.lastNanos[entry];
-    } else if (chunk >= 0) {
-      long firstNanos = readers().chunks.times(FileScan.runOf(chunk)).minNanos();
-      return firstNanos <= instantNanos ? firstNanos : NO_POINT;
     }
     long floorNanos = NO_POINT;
     int key = (int) ~chunk;

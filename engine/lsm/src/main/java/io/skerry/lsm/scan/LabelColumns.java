@@ -4,8 +4,13 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.rows.NumberedTexts;
 import io.skerry.series.ByteKeyTable;
+import io.skerry.series.Matcher;
+import io.skerry.series.Selection;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -26,14 +31,35 @@ public final class LabelColumns {
   /** So many keys without the label are listed. */
   private static final int LACKING_MAX = 32;
 
+  /** With no more values, each is tried in order to spare a look at every key. */
+  private static final int TRIED_VALUES_MAX = 16;
+
   /**
    * A column. Its arrays may have room for more.
    *
+   * @param size how many of the table's texts it covers
    * @param ofKey by the table's number, a number below {@code valueCount}
    * @param texts the values, each up to its place in {@code ends}
    * @param lacking the keys whose value is empty, or null if they are many
    */
-  record Values(char[] ofKey, int valueCount, byte[] texts, int[] ends, int @Nullable [] lacking) {
+  record Values(
+      byte[] name,
+      int size,
+      char[] ofKey,
+      int valueCount,
+      byte[] texts,
+      int[] ends,
+      int @Nullable [] lacking) {
+    /** Whether a matcher accepts every value but the empty one. */
+    boolean allMatch(Matcher matcher) {
+      for (int value = 0, start = 0; value < valueCount; start = ends[value++]) {
+        if (ends[value] > start && !matcher.matches(texts, start, ends[value] - start)) {
+          return false;
+        }
+      }
+      return true;
+    }
+
     Slice text(int value) {
       int start = value == 0 ? 0 : ends[value - 1];
       return new Slice(texts, start, ends[value] - start);
@@ -43,12 +69,60 @@ public final class LabelColumns {
   private final Map<Slice, Builder> byName = new HashMap<>();
   private volatile long heapBytes;
 
+  /** The columns as they were last extended, which readers find without the lock. */
+  private volatile Values[] latest = {};
+
   public long heapBytes() {
     return heapBytes;
   }
 
   /** A label's column for the first texts of the table, or null if it has none. */
-  synchronized @Nullable Values of(byte[] name, NumberedTexts texts, int count) {
+  @Nullable Values of(byte[] name, NumberedTexts texts, int count) {
+    Values known = find(name);
+    return known != null && known.size >= count ? known : extend(name, texts, count);
+  }
+
+  private @Nullable Values find(byte[] name) {
+    for (Values column : latest) {
+      if (Arrays.equals(column.name, name)) {
+        return column;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * The few of the table's first keys that a selection rejects, if the columns that it has already
+   * show that. Otherwise null. So matchers that every key of a fleet passes cost no look at any.
+   */
+  public @Nullable BitSet rejectedIfFew(Selection selection, NumberedTexts texts, int count) {
+    BitSet rejected = new BitSet(0);
+    List<Matcher> matchers = selection.matchers();
+    for (int at = 0; at < matchers.size(); at++) {
+      Matcher matcher = matchers.get(at);
+      if (matcher.onMetricName()) {
+        continue;
+      }
+      // A mark has no name, and no place among the labels.
+      Values column = matcher.nameBytes().length == 0 ? null : find(matcher.nameBytes());
+      if (column != null && column.valueCount <= TRIED_VALUES_MAX && column.size < count) {
+        column = extend(matcher.nameBytes(), texts, count);
+      }
+      if (column == null || column.valueCount > TRIED_VALUES_MAX || !column.allMatch(matcher)) {
+        return null;
+      } else if (!matcher.matchesEmpty()) {
+        if (column.lacking == null) {
+          return null;
+        }
+        for (int key : column.lacking) {
+          rejected.set(key);
+        }
+      }
+    }
+    return rejected;
+  }
+
+  private synchronized @Nullable Values extend(byte[] name, NumberedTexts texts, int count) {
     Builder column = byName.get(Slice.of(name));
     long others = heapBytes - (column == null ? 0 : column.heapBytes());
     if (column == null) {
@@ -60,6 +134,16 @@ public final class LabelColumns {
     }
     Values values = column.extendTo(count, name, texts);
     heapBytes = others + column.heapBytes();
+    List<Values> all = new ArrayList<>(latest.length + 1);
+    for (Values other : latest) {
+      if (!Arrays.equals(other.name, name)) {
+        all.add(other);
+      }
+    }
+    if (values != null) {
+      all.add(values);
+    }
+    latest = all.toArray(new Values[0]);
     return values;
   }
 
@@ -92,7 +176,7 @@ public final class LabelColumns {
         givenUpAt = count;
         return null;
       }
-      return new Values(ofKey, values.size(), values.arena(), ends.array(), lacking);
+      return new Values(name, size, ofKey, values.size(), values.arena(), ends.array(), lacking);
     }
 
     private boolean addKeys(int count, byte[] name, NumberedTexts texts) {

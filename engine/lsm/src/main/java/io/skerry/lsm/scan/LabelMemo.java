@@ -3,9 +3,7 @@ package io.skerry.lsm.scan;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.NumberedTexts;
-import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
-import io.skerry.series.Selection;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
@@ -26,9 +24,7 @@ public final class LabelMemo {
   private static final int HEAP_PER_SLOT = Long.BYTES + Integer.BYTES;
 
   private static final int SLOTS_PER_KEY = 4;
-
-  /** With no more values, each is tried in order to spare a look at every key. */
-  private static final int TRIED_VALUES_MAX = 16;
+  private static final char[] NO_COLUMN = {};
 
   private final NumberedTexts texts;
   private final List<byte[]> names;
@@ -102,7 +98,7 @@ public final class LabelMemo {
     results = new int[1 << slotBits];
     boolean isUsual = allFit && (columns.length == 1 || columns.length == 2);
     major = isUsual ? columns[0].ofKey() : null;
-    minor = isUsual ? columns[columns.length - 1].ofKey() : new char[0];
+    minor = isUsual ? columns[columns.length - 1].ofKey() : NO_COLUMN;
     minorCount = columns.length == 2 ? columns[1].valueCount() : 0;
   }
 
@@ -140,26 +136,9 @@ public final class LabelMemo {
     return scratch.slice();
   }
 
-  /**
-   * The few keys that a selection's matchers on the labels may reject, if it accepts all others.
-   * Otherwise null. So a matcher that every key of a fleet passes costs no look at any.
-   */
-  public int @Nullable [] doubtfulKeys(Selection selection) {
-    if (columns.length != 1 || names.getFirst().length == 0) {
-      return null;
-    }
-    LabelColumns.Values column = columns[0];
-    boolean acceptsAll = column.valueCount() <= TRIED_VALUES_MAX;
-    for (int value = 0; acceptsAll && value < column.valueCount(); value++) {
-      Slice text = column.text(value);
-      for (Matcher matcher : selection.matchers()) {
-        acceptsAll &=
-            matcher.onMetricName()
-                || text.length() == 0
-                || matcher.matches(text.array(), text.offset(), text.length());
-      }
-    }
-    return acceptsAll ? column.lacking() : null;
+  /** Whether all keys agree in the labels. */
+  public boolean isConstant() {
+    return results.length == 1 && codes == null;
   }
 
   /** The result is not negative. */

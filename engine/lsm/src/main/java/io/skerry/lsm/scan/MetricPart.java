@@ -24,11 +24,8 @@ public interface MetricPart {
   /** Hears the only entries that the next two will be asked about. */
   default void willRead(int[] entries, int count) {}
 
-  /**
-   * A time at which an entry has a point, and that is not after an instant: the latest, if that
-   * costs little. It may also give {@link #NO_POINT}, or a time before the range.
-   */
-  long floorNanos(int entry, long instantNanos);
+  /** Adds those of an entry's points that are needed. Newer sources must have added theirs. */
+  void readBack(int entry, RecentFloats into);
 
   /** Appends an entry's points from a time on, so that of equal times the last write is last. */
   void read(int entry, long fromNanos, Column into);

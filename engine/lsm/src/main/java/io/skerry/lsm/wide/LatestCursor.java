@@ -5,6 +5,8 @@ import static io.skerry.lsm.scan.MetricPart.NO_POINT;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.scan.MetricPart;
 import io.skerry.lsm.scan.Voids;
+import io.skerry.rows.Values;
+import io.skerry.series.Floats;
 import io.skerry.series.GroupedValues;
 import io.skerry.series.Grouper;
 import java.util.List;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class LatestCursor extends WideCursor {
   /** By place. */
   private final Column latest;
+
+  private final Floats one = new Floats(new long[1], new double[1], 1);
 
   private LatestCursor(WideScan scan, Places places, Column latest) {
     super(scan, places);
@@ -60,7 +64,7 @@ final class LatestCursor extends WideCursor {
     for (int at = first; at < latest.size(); at++) {
       if (times[at] == NO_POINT) {
         continue;
-      } else if (Voids.hidesNumber(tags[at], numbers[at])) {
+      } else if (tags[at] > Values.INTEGER && Voids.hidesNumber(tags[at], numbers[at])) {
         return false;
       }
       int key = keyOfEntry[entries[at - first]];
@@ -93,6 +97,13 @@ final class LatestCursor extends WideCursor {
   }
 
   @Override
+  @Nullable Floats readFloats(int place) {
+    one.timestamps()[0] = latest.times()[place];
+    one.values()[0] = latest.floatAt(place);
+    return Double.isFinite(one.values()[0]) ? one : null;
+  }
+
+  @Override
   void load(int place, Column into) {
     int index = into.extend(1);
     into.times()[index] = latest.times()[place];
@@ -106,15 +117,18 @@ final class LatestCursor extends WideCursor {
     int first = current + 1;
     int end = Math.min(count, first + into.values().length);
     long[] times = latest.times();
+    long[] numbers = latest.numbers();
+    byte[] tags = latest.tags();
+    double[] values = into.values();
     int place = first;
     for (; place < end && into.takes(times[place]); place++) {
-      double value = latest.floatAt(place);
+      double value = Column.floatOf(tags[place], numbers[place]);
       if (!Double.isFinite(value)) {
         break;
       }
-      into.values()[place - first] = value;
-      into.groups()[place - first] = groupAt(place, by);
+      values[place - first] = value;
     }
+    findGroups(first, place, by, into.groups());
     current = place - 1;
     return place - first;
   }

@@ -6,6 +6,7 @@ import io.skerry.lsm.scan.LabelMemo;
 import io.skerry.lsm.scan.MetricPart;
 import io.skerry.series.Matcher;
 import io.skerry.series.Reservation;
+import io.skerry.series.Selection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,7 +40,7 @@ final class Places {
 
   private final boolean testsKeys;
   private final @Nullable LabelMemo verdicts;
-  private final ByteWriter spelled = new ByteWriter();
+  private final ByteWriter spelled = new ByteWriter(0);
   private int tested;
 
   private int[] keys;
@@ -58,23 +59,21 @@ final class Places {
     memory = new Reservation(scan.guard);
     memory.growTo((long) HEAP_PER_SERIES * capacity);
     keys = new int[capacity];
+    testsKeys = scan.testsKeys;
+    verdicts =
+        testsKeys && !scan.isNarrow
+            ? LabelMemo.of(scan.table, namesIn(scan.selection), scan.usualCount, scan.guard)
+            : null;
+  }
+
+  private static List<byte[]> namesIn(Selection selection) {
     List<byte[]> names = new ArrayList<>();
-    for (Matcher matcher : scan.selection.matchers()) {
+    for (Matcher matcher : selection.matchers()) {
       if (!matcher.onMetricName()) {
         names.add(matcher.nameBytes());
       }
     }
-    verdicts =
-        names.isEmpty() || scan.isNarrow
-            ? null
-            : LabelMemo.of(scan.table, names, scan.usualCount, scan.guard);
-    int[] doubtful = verdicts == null ? null : verdicts.doubtfulKeys(scan.selection);
-    testsKeys = !names.isEmpty() && doubtful == null;
-    for (int at = 0; doubtful != null && at < doubtful.length; at++) {
-      if (doubtful[at] < keyCount && !test(doubtful[at])) {
-        close(doubtful[at]);
-      }
-    }
+    return names;
   }
 
   int count() {

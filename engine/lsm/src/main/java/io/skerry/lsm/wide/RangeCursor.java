@@ -2,7 +2,9 @@ package io.skerry.lsm.wide;
 
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.scan.MetricPart;
+import io.skerry.lsm.scan.RecentFloats;
 import io.skerry.lsm.scan.Voids;
+import io.skerry.series.Floats;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,8 @@ final class RangeCursor extends WideCursor {
   /** By source and place: one more than the series' part, above its entry. Zero if it has none. */
   private final int[][] entries;
 
+  private final RecentFloats recent;
+
   private RangeCursor(WideScan scan, Places places, int[][] entries) {
     super(scan, places);
     parts = new MetricPart[entries.length][];
@@ -27,6 +31,7 @@ final class RangeCursor extends WideCursor {
       }
     }
     this.entries = entries;
+    recent = new RecentFloats(scan.selection, scan.guard);
   }
 
   /** Null if a series has two streams in a buffer, whose writes would have to be put in order. */
@@ -68,32 +73,29 @@ final class RangeCursor extends WideCursor {
   }
 
   @Override
-  void load(int place, Column into) {
-    long minNanos = scan.selection.minNanos();
-    long fromNanos = scan.selection.firstInstantNanos() > minNanos ? floorNanos(place) : minNanos;
-    read(place, fromNanos, into);
-    if (fromNanos > minNanos && Voids.hidesNumber(into.tags()[0], into.numbers()[0])) {
-      into.clear();
-      read(place, minNanos, into);
-    }
-  }
-
-  /** The reader needs no earlier point, unless the one at this time is no number. */
-  private long floorNanos(int place) {
-    long instantNanos = Math.min(scan.selection.firstInstantNanos(), scan.selection.maxNanos());
-    long floorNanos = scan.selection.minNanos();
+  @Nullable Floats readFloats(int place) {
+    recent.clear();
     for (int source = 0; source < parts.length; source++) {
       int entry = entries[source][place];
       if (entry != 0) {
-        floorNanos =
-            Math.max(
-                floorNanos, partOf(source, entry).floorNanos(entry & ENTRY_MASK, instantNanos));
+        partOf(source, entry).readBack(entry & ENTRY_MASK, recent);
       }
-      if (floorNanos >= scan.olderNanos[source]) {
+      if (recent.fromNanos() > scan.olderNanos[source]) {
         break;
       }
     }
-    return floorNanos;
+    return recent.finish();
+  }
+
+  /** The reader needs no point before the floats' first, unless that one is no number. */
+  @Override
+  void load(int place, Column into) {
+    long minNanos = scan.selection.minNanos();
+    read(place, recent.fromNanos(), into);
+    if (recent.fromNanos() > minNanos && Voids.hidesNumber(into.tags()[0], into.numbers()[0])) {
+      into.clear();
+      read(place, minNanos, into);
+    }
   }
 
   private void read(int place, long fromNanos, Column into) {

@@ -10,6 +10,7 @@ import io.skerry.series.Grouper;
 import io.skerry.series.Points;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
+import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +21,10 @@ abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, R
   int current = -1;
 
   private final int[] keys;
-  private final PointDecoder decoder;
-  private final ByteWriter spelled = new ByteWriter();
+  private final ByteWriter spelled = new ByteWriter(0);
   private final SeriesKey key = new SeriesKey();
-  private final ByteWriter standIn = new ByteWriter();
-  private final SeriesKey standInKey = new SeriesKey();
   private int spelledPlace = -1;
+  private @Nullable PointDecoder decoder;
   private @Nullable Points points;
   private @Nullable Floats floats;
   private boolean decoded;
@@ -39,10 +38,12 @@ abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, R
     this.scan = scan;
     keys = places.keys();
     count = places.count();
-    decoder = new PointDecoder(scan.guard);
   }
 
-  /** Fills an empty column with a series' last writes, in order of time. */
+  /** A series' last writes in order of time, which may be none. Null if they need {@link #load}. */
+  abstract @Nullable Floats readFloats(int place);
+
+  /** Fills an empty column with the same, for the series whose floats were asked for last. */
   abstract void load(int place, Column into);
 
   @Override
@@ -68,12 +69,9 @@ abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, R
   }
 
   private boolean loadNext() {
-    Column column = decoder.column();
-    column.clear();
-    load(++current, column);
     decoded = false;
-    floats = column.size() == 0 ? null : column.asFiniteFloats();
-    return floats != null || (column.size() > 0 && points().size() > 0);
+    floats = readFloats(++current);
+    return pointCount() > 0;
   }
 
   @Override
@@ -105,13 +103,25 @@ abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, R
   final void useGrouper(Grouper by) {
     if (by != grouper) {
       grouper = by;
-      scan.guard.release(groups == null ? 0 : groups.heapBytes());
+      if (groups != null) {
+        scan.guard.release(groups.heapBytes());
+      }
       groups = LabelMemo.of(scan.table, by.labelNames(), count, scan.guard);
     }
   }
 
-  /** For the grouper in {@linkplain #useGrouper use}. */
-  final int groupAt(int place, Grouper by) {
+  /** Those of some places, for the grouper in {@linkplain #useGrouper use}. */
+  final void findGroups(int from, int to, Grouper by, int[] into) {
+    if (from < to && groups != null && groups.isConstant()) {
+      Arrays.fill(into, 0, to - from, groupAt(from, by));
+      return;
+    }
+    for (int place = from; place < to; place++) {
+      into[place - from] = groupAt(place, by);
+    }
+  }
+
+  private int groupAt(int place, Grouper by) {
     int group = groups == null ? LabelMemo.UNKNOWN : groups.get(keys[place]);
     return group == LabelMemo.UNKNOWN ? findGroup(place, by) : group;
   }
@@ -120,9 +130,9 @@ abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, R
     if (groups == null) {
       return by.groupOf(keyAt(place));
     }
-    Slice labels = groups.standIn(keys[place], standIn);
-    int group =
-        by.groupOf(standInKey.set(scan.metric, labels.array(), labels.offset(), labels.length()));
+    spelledPlace = -1;
+    Slice labels = groups.standIn(keys[place], spelled);
+    int group = by.groupOf(key.set(scan.metric, labels.array(), labels.offset(), labels.length()));
     groups.put(keys[place], group);
     return group;
   }
@@ -134,6 +144,9 @@ abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, R
     }
     if (!decoded) {
       decoded = true;
+      decoder = decoder == null ? new PointDecoder(scan.guard) : decoder;
+      decoder.column().clear();
+      load(current, decoder.column());
       decoder.decode(false, points);
     }
     return points;

@@ -16,8 +16,10 @@ import io.skerry.series.SeriesCursor;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +59,10 @@ public final class WideScan {
   final long[] olderNanos;
 
   /** The keys that it is to leave out. */
-  final BitSet others = new BitSet(0);
+  final BitSet others;
+
+  /** Whether any further key may fail the matchers. */
+  final boolean testsKeys;
 
   /** The most series that one source has. */
   final int usualCount;
@@ -98,6 +103,9 @@ public final class WideScan {
     BitSet candidates = choice.candidates();
     isNarrow = candidates != null;
     selectedCount = candidates == null ? most : Math.min(most, candidates.cardinality());
+    BitSet rejected = choice.rejected();
+    testsKeys = rejected == null;
+    others = rejected == null ? new BitSet(0) : rejected;
     if (candidates != null) {
       others.set(0, table.count());
       others.andNot(candidates);
@@ -129,41 +137,50 @@ public final class WideScan {
     return metric;
   }
 
-  /**
-   * For a read that it {@link #suits}. Blocks.
-   *
-   * @param sources gives those that a selection needs, oldest first
-   * @param ordinary opens an ordinary scan of some such sources
-   */
+  /** The region that a read asks. */
+  public interface Region {
+    /** Those that the read needs, oldest first. */
+    List<Source> sources();
+
+    /** An ordinary scan of the sources, as each selection that it makes is to see them. */
+    SeriesCursor openOrdinary(UnaryOperator<Function<Selection, List<Source>>> narrowing);
+
+    void count(Outcome outcome);
+  }
+
+  /** For a read that it {@link #suits}. Blocks. */
   public static @Nullable SeriesCursor open(
-      Function<Selection, List<Source>> sources,
-      Selection selection,
-      KeyChoice choice,
-      Function<Function<Selection, List<Source>>, SeriesCursor> ordinary,
-      ScanGuard guard) {
+      Region region, Selection selection, KeyChoice choice, ScanGuard guard) {
     ScanScope scope = new ScanScope(guard);
-    WideScan scan = of(sources.apply(selection), selection, choice, scope);
+    WideScan scan = of(region, selection, choice, scope);
     SeriesApart apart =
         scan != null && choice.table().texts().mayHaveCopies() ? new SeriesApart(scan) : null;
-    SeriesCursor cursor =
-        scan == null || (apart != null && !apart.addKeysTo(scan.others))
-            ? null
-            : selection.need() == Selection.Need.LATEST_NUMBER
-                ? LatestCursor.open(scan)
-                : RangeCursor.open(scan);
+    SeriesCursor cursor = null;
+    if (scan != null && apart != null && !apart.addKeysTo(scan.others)) {
+      region.count(Outcome.MANY_MARKS);
+    } else if (scan != null) {
+      cursor =
+          selection.need() == Selection.Need.LATEST_NUMBER
+              ? LatestCursor.open(scan)
+              : RangeCursor.open(scan);
+      region.count(cursor == null ? Outcome.UNUSUAL_POINTS : Outcome.SERVED);
+    }
     if (cursor == null) {
       scope.close();
       return null;
     }
     return apart == null || apart.isEmpty()
         ? cursor
-        : new CursorSequence(cursor, ordinary.apply(apart.in(sources)));
+        : new CursorSequence(cursor, region.openOrdinary(apart::in));
   }
 
+  /** If there is none, it counts why. */
   private static @Nullable WideScan of(
-      List<Source> oldestFirst, Selection selection, KeyChoice choice, ScanGuard guard) {
-    String metric = onlyMetric(selection);
-    if (metric == null || oldestFirst.size() > SOURCES_MAX) {
+      Region region, Selection selection, KeyChoice choice, ScanGuard guard) {
+    String metric = Objects.requireNonNull(onlyMetric(selection));
+    List<Source> oldestFirst = region.sources();
+    if (oldestFirst.size() > SOURCES_MAX) {
+      region.count(Outcome.MANY_SOURCES);
       return null;
     }
     Slice name = Slice.of(metric.getBytes(UTF_8));
@@ -171,16 +188,21 @@ public final class WideScan {
     long neededNanos =
         choice.table().texts().mayHaveCopies() ? Long.MIN_VALUE : selection.minNanos();
     List<List<MetricPart>> sources = new ArrayList<>(oldestFirst.size());
-    for (Source source : oldestFirst.reversed()) {
-      List<MetricPart> parts = source.partsOf(name, selection, choice, guard);
+    for (int source = oldestFirst.size() - 1; source >= 0; source--) {
+      List<MetricPart> parts = oldestFirst.get(source).partsOf(name, selection, choice, guard);
       if (parts == null) {
+        region.count(choice.isNarrow() ? Outcome.UNLISTED_FOR_FEW : Outcome.UNLISTED);
         return null;
-      } else if (!parts.isEmpty() && parts.getFirst().maxNanos() >= neededNanos) {
+      } else if (!parts.isEmpty() && parts.get(0).maxNanos() >= neededNanos) {
         sources.add(parts);
       }
     }
     var scan = new WideScan(metric, selection, choice, sources, guard);
     int countMax = choice.isNarrow() ? NARROW_COUNT_MAX : Integer.MAX_VALUE;
-    return scan.usualCount > Math.min(countMax, BATCHES_MAX * scan.batchSeries) ? null : scan;
+    if (scan.usualCount > Math.min(countMax, BATCHES_MAX * scan.batchSeries)) {
+      region.count(Outcome.MANY_SERIES);
+      return null;
+    }
+    return scan;
   }
 }

@@ -64,12 +64,21 @@ public record RangeCall(
 
   /** Where a scan begins. */
   public long minNanos() {
-    return Grid.firstNano(ends.startMillis() - rangeMillis - anchorMillis + 1);
+    return minNanosAt(0);
+  }
+
+  private long minNanosAt(int step) {
+    return Grid.firstNano(ends.at(step) - rangeMillis - anchorMillis + 1);
   }
 
   /** No point before this bears on a result. */
   public long earliestNanos() {
-    return anchorsAnywhere ? Long.MIN_VALUE : minNanos();
+    return earliestNanosAt(0);
+  }
+
+  /** The same for one step. */
+  public long earliestNanosAt(int step) {
+    return anchorsAnywhere ? Long.MIN_VALUE : minNanosAt(step);
   }
 
   /** Whether a series has a point before the first window, and so before every other. */
@@ -95,7 +104,12 @@ public record RangeCall(
   }
 
   public long maxNanos() {
-    return Grid.lastNano(ends.endMillis() + aheadMillis);
+    return maxNanosAt(ends.count() - 1);
+  }
+
+  /** No later point bears on a step. */
+  public long maxNanosAt(int step) {
+    return Grid.lastNano(ends.at(step) + aheadMillis);
   }
 
   /** Whether only the newest point between those bounds can matter. */

@@ -33,6 +33,8 @@ final class StepBlock {
     int from = steps == 0 ? 0 : froms[steps - 1];
     int to = steps == 0 ? 0 : tos[steps - 1];
     int stride = steps < 2 ? 0 : to - tos[steps - 2];
+    // A rule's only window mostly has all the points.
+    int reach = steps == 0 && endStep - firstStep == 1 ? samples.size : 0;
     firstStep += steps;
     int stepsMax = Math.min(STEPS_MAX, endStep - firstStep);
     long[] nanos = samples.nanos;
@@ -43,7 +45,7 @@ final class StepBlock {
     int index = 0;
     for (; index < stepsMax && total <= POINTS_MAX; index++, end += stepMillis) {
       int lastTo = to;
-      to = firstAfter(Grid.lastNano(end), nanos, to, to + stride, size);
+      to = firstAfter(Grid.lastNano(end), nanos, to, to + stride + reach, size);
       if (rangeMillis == stepMillis && lastTo > 0) {
         from = lastTo;
       } else {

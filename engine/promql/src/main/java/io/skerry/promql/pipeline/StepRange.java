@@ -7,19 +7,30 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The steps from {@code from} up to {@code to}. No step's value depends on another's. */
 public record StepRange(int from, int to) {
   /** The steps whose windows meet an inclusive range of time. */
   public static StepRange reading(RangeCall call, long minNanos, long maxNanos) {
     int steps = call.times().count();
-    int from = first(0, steps, step -> only(step).of(call).maxNanos() >= minNanos);
-    return new StepRange(
-        from, first(from, steps, step -> only(step).of(call).earliestNanos() > maxNanos));
+    int from = first(0, steps, step -> call.maxNanosAt(step) >= minNanos);
+    return new StepRange(from, first(from, steps, step -> call.earliestNanosAt(step) > maxNanos));
   }
 
   public static StepRange only(int step) {
     return new StepRange(step, step + 1);
+  }
+
+  // A record's own go through method handles, which are slow until a node has optimized them.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof StepRange range && from == range.from && to == range.to;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * from + to;
   }
 
   public int count() {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One scan's use of the cache: what its {@link CachedRegion regions} share. Thread-safe. */
 public final class CachedTask {
+  private static final int PLANS_MAX = 8;
+
   /**
    * A fragment that yields something.
    *
@@ -29,11 +31,7 @@ public final class CachedTask {
    *
    * @param fragments the one that yields each missing range, in their order
    */
-  record Plan(
-      List<List<StepRange>> missing,
-      List<Pipeline> pipelines,
-      List<Selection> selections,
-      List<Integer> fragments) {}
+  record Plan(List<Pipeline> pipelines, List<Selection> selections, List<Integer> fragments) {}
 
   final ResultCache cache;
   private final List<Selection> selections;
@@ -48,7 +46,7 @@ public final class CachedTask {
   /** A task too large for the cache keeps its first regions, instead of pushing them out. */
   private final AtomicLong roomBytes;
 
-  private volatile @Nullable Plan lastPlan;
+  private final Map<List<List<StepRange>>, Plan> plans = new ConcurrentHashMap<>();
 
   private final AtomicLong hitSteps = new AtomicLong();
   private final AtomicLong missedSteps = new AtomicLong();
@@ -82,11 +80,11 @@ public final class CachedTask {
     return planFor(missing).selections();
   }
 
-  /** Takes each output's missing steps. Most regions lack the same, so the last plan is kept. */
+  /** Takes each output's missing steps. Most regions lack the same, so some plans are kept. */
   Plan planFor(List<List<StepRange>> missing) {
-    Plan last = lastPlan;
-    if (last != null && last.missing.equals(missing)) {
-      return last;
+    Plan known = plans.get(missing);
+    if (known != null) {
+      return known;
     }
     var cuts = new Formula.Cuts();
     List<Integer> fragments = new ArrayList<>();
@@ -101,8 +99,11 @@ public final class CachedTask {
       Pipeline pipeline = cuts.pipelines().get(narrowed.size());
       narrowed.add(pipeline.reading(whole.between(filter.minNanos(), filter.maxNanos())));
     }
-    var plan = new Plan(missing, cuts.pipelines(), narrowed, fragments);
-    lastPlan = plan;
+    var plan = new Plan(cuts.pipelines(), narrowed, fragments);
+    if (plans.size() >= PLANS_MAX) {
+      plans.clear();
+    }
+    plans.put(missing, plan);
     return plan;
   }
 

@@ -79,10 +79,13 @@ record Formula(Evaluate task, int fragment) {
   /** The longest time that its own selector, or that of a partner, reads. */
   long spanMillis() {
     RangeCall source = pipeline().source();
-    return pipeline().stages().stream()
-        .flatMapToInt(stage -> stage.partner().stream())
-        .mapToLong(partner -> new Formula(task, partner).spanMillis())
-        .reduce(Grid.toMillis(source.maxNanos()) - Grid.toMillis(source.minNanos()), Math::max);
+    long span = Grid.toMillis(source.maxNanos()) - Grid.toMillis(source.minNanos());
+    for (Stage stage : pipeline().stages()) {
+      if (stage.partner().isPresent()) {
+        span = Math.max(span, new Formula(task, stage.partner().getAsInt()).spanMillis());
+      }
+    }
+    return span;
   }
 
   /** Some of its steps, in a task that has nothing else. */

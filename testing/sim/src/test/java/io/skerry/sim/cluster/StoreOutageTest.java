@@ -119,10 +119,8 @@ final class StoreOutageTest {
 
     world.store().setErrorChance(0);
     world.hosts().forEach(host -> world.store().silence(host.id(), false));
-    List<Boolean> outcome = new ArrayList<>();
-    clients.readEveryRegion(outcome::add);
-    world.await("the read's end", PATIENCE, () -> !outcome.isEmpty());
-    assertThat(outcome).containsExactly(true);
+    // A call that hangs must first time out.
+    clients.readEveryRegion(ofSeconds(storeHangs ? 60 : 3));
   }
 
   @Test
