@@ -30,7 +30,7 @@ class AdmissionTest {
   private static final ReadClient OTHER_BOARDS = new ReadClient(Rank.DASHBOARD, "grafana", 2);
   private static final ReadClient RULES = new ReadClient(Rank.RULE, "alerts", 1);
 
-  private final ReadWorld test = new ReadWorld(1);
+  private ReadWorld test = new ReadWorld(1);
 
   private static ReadTask task(String text) {
     var budget = new QueryMemory(64 << 20).newBudget();
@@ -112,6 +112,45 @@ class AdmissionTest {
 
     test.reader.giveWayTo(() -> false);
     assertAllAnswered(burst(FLEET, BOARDS, 0, 5));
+  }
+
+  @Test
+  void soTheyAreWhenOnlyTheGatewayWaitsForTheCoresThatItSharesWithTheNodes() {
+    for (boolean shared : List.of(true, false)) {
+      test = new ReadWorld(1, shared);
+      test.reader.giveWayTo(() -> true);
+      starveInPart(test.gateway());
+      assertAllAnswered(burst(ONE, BOARDS, 0, 1));
+      List<Outcome> rules = steadily(FLEET, RULES, ofMillis(500), ofSeconds(10));
+      test.world.runFor(ofSeconds(2));
+      List<Outcome> large = steadily(FLEET, BOARDS, ofMillis(250), ofSeconds(8));
+      test.world.runFor(ofSeconds(8));
+
+      assertAllAnswered(rules);
+      large.forEach(test::await);
+      assertThat(large).filteredOn(outcome -> outcome.complete).hasSize(shared ? 2 : 32);
+    }
+  }
+
+  private void starveInPart(SimHost host) {
+    host.starve(ofMillis(2));
+    test.world.after(ofMillis(4), () -> starveInPart(host));
+  }
+
+  @Test
+  void boardsThatQueueThroughSecondsWithoutCpuAreAnsweredButNotForEver() {
+    for (int seconds : List.of(10, 25)) {
+      test = new ReadWorld(1);
+      for (int turn = 0; turn < 2 * seconds; turn++) {
+        test.world.after(
+            ofMillis(500).plusNanos(100_000).multipliedBy(turn),
+            () -> test.nodes.forEach(node -> node.starve(ofMillis(500))));
+      }
+      List<Outcome> boards = steadily(ABSENT, BOARDS, ofMillis(60), ofSeconds(30));
+      test.world.runFor(ofSeconds(30));
+      boards.forEach(test::await);
+      assertThat(boards.stream().allMatch(outcome -> outcome.complete)).isEqualTo(seconds == 10);
+    }
   }
 
   @Test

@@ -149,6 +149,10 @@ final class ReadWorld {
   private long epoch;
 
   ReadWorld(long seed) {
+    this(seed, false);
+  }
+
+  ReadWorld(long seed, boolean onOneMachine) {
     world =
         new SimWorld(
             seed, new ClusterSpec("test", REGIONS, List.of("site"), List.of(List.of("l1"))));
@@ -173,7 +177,7 @@ final class ReadWorld {
                     () -> 0,
                     () -> {}));
     for (int i = 1; i <= 4; i++) {
-      nodes.add(world.addHost(Role.STORAGE, "s" + i));
+      nodes.add(world.addHostOn(onOneMachine ? "g1" : "s" + i, Role.STORAGE, "s" + i));
       start(nodes.getLast());
     }
     for (int id = 0; id < SERIES; id++) {

@@ -3,7 +3,7 @@ package io.skerry.control;
 import io.skerry.base.env.Loop;
 
 /** Whether this node's loop has lately had to wait long for a core. */
-final class Starvation {
+public final class Starvation {
   /** The loop is starved if it waits for more than this share of the time. */
   private static final double WAITING_SHARE = 0.25;
 
@@ -12,14 +12,14 @@ final class Starvation {
   private long waitedNanos;
   private boolean starved;
 
-  Starvation(Loop loop) {
+  public Starvation(Loop loop) {
     this.loop = loop;
     checkedNanos = loop.nowNanos();
     waitedNanos = loop.coreWaitNanos();
   }
 
   /** Judges the time since the last call. */
-  void check() {
+  public void check() {
     long nowNanos = loop.nowNanos();
     long totalNanos = loop.coreWaitNanos();
     starved =
@@ -28,7 +28,7 @@ final class Starvation {
     waitedNanos = totalNanos;
   }
 
-  boolean starved() {
+  public boolean starved() {
     return starved;
   }
 }

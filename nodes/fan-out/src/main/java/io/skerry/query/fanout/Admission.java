@@ -3,6 +3,7 @@ package io.skerry.query.fanout;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
+import io.skerry.control.Starvation;
 import io.skerry.query.protocol.QueueDelay;
 import io.skerry.query.protocol.ReadClient;
 import io.skerry.query.protocol.ReadClient.Rank;
@@ -30,8 +31,9 @@ import java.util.function.Consumer;
  *
  * <p>A long read has left its window, and its scans' low priority does not keep them from the cores
  * when many nodes share a machine. So while live writes are refused, a dashboard's read is refused
- * too, all but one in 16, if it proves long and most of its nodes are short of CPU. A gateway that
- * is alone in its overload gains nothing by that, and nor does one whose reads wait for the store.
+ * too, all but one in 16, if it proves long and most of its nodes are short of CPU, or take the
+ * cores that this gateway waits for. A gateway that is alone in its overload gains nothing by that,
+ * and nor does one whose reads wait for the store.
  */
 final class Admission {
   /** In all lanes together. Each holds one of the gateway's threads. */
@@ -150,6 +152,8 @@ final class Admission {
   /** How late this loop's timer is, since the gateway may itself be what is short of CPU. */
   private final QueueDelay ownDelay = new QueueDelay();
 
+  private final Starvation starvation;
+
   private BooleanSupplier refusesWrites = () -> false;
   private long longReadsInOverload;
 
@@ -158,6 +162,7 @@ final class Admission {
 
   Admission(NodeContext context) {
     loop = context.loop();
+    starvation = new Starvation(loop);
     secondBeganNanos = loop.nowNanos();
     widthGauge =
         context
@@ -189,6 +194,11 @@ final class Admission {
     return !rank.isUrgent()
         && refusesWrites.getAsBoolean()
         && ++longReadsInOverload % LONG_READS_PER_ONE_SPARED != 0;
+  }
+
+  /** Whether this gateway's loop waited long for a core, as of its latest reads. */
+  boolean isStarved() {
+    return starvation.starved();
   }
 
   Lane longReads() {
@@ -254,6 +264,7 @@ final class Admission {
     List.copyOf(begun).forEach(turn -> turn.leaveIfOverdue(nowNanos));
     if (nowNanos - secondBeganNanos >= SECOND_NANOS) {
       secondBeganNanos = nowNanos;
+      starvation.check();
       lanes().forEach(Lane::everySecond);
     }
     int waiting = waiting();

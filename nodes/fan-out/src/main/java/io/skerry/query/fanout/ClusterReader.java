@@ -38,6 +38,7 @@ public final class ClusterReader {
   }
 
   final Loop loop;
+  final String machine;
   final RouteTable routes;
   final ReadSettings settings;
   final Metrics.Counter retries;
@@ -73,6 +74,7 @@ public final class ClusterReader {
     this.settingsVersion = settingsVersion;
     this.onSilence = onSilence;
     loop = context.loop();
+    machine = context.self().address().host();
     admission = new Admission(context);
     confirmations = new Confirmations(context, routes, log);
     summaries = new SummaryCopies(context, confirmations, settings.memoryBytes() / 4);

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A burst waits, however large it is. Only a queue that goes on growing is overload. It is then
  * cut to what the lane soon serves, at the expense of whoever has the most in it. Each rank is
  * judged by itself, so dashboards never get a rule refused.
+ *
+ * <p>An ordinary day's queue grows too, for the seconds of a cold start or a stall, and is then
+ * soon served. So a queue that is not yet a crowd may grow for longer.
  */
 final class Lane {
   /** A queue of so many reads of one rank is no sign of overload. */
@@ -28,7 +31,12 @@ final class Lane {
   private static final int WAITING_MIN = 10;
 
   /** For how long more reads must arrive than are served. */
-  private static final Duration GROWTH = Duration.ofSeconds(2);
+  private static final Duration GROWTH = Duration.ofSeconds(15);
+
+  /** A queue of this many is a storm, and may grow only briefly. */
+  private static final int CROWD = 400;
+
+  private static final Duration GROWTH_OF_CROWD = Duration.ofSeconds(2);
 
   /** Hears of a {@link Place} until its turn. */
   interface Listener {
@@ -72,7 +80,7 @@ final class Lane {
       traffic.arrived++;
       admit();
       if (waiting.size(client.rank()) > BURST) {
-        traffic.onLongQueue(arrivedNanos);
+        traffic.onLongQueue(arrivedNanos, waiting.size(client.rank()));
       }
       if (traffic.overloaded() && saturated.getAsBoolean()) {
         while (waiting.size(client.rank()) > traffic.waitingMax()) {
@@ -122,14 +130,15 @@ final class Lane {
      * so a burst that an earlier lane has spread out is still a burst, even if a few reads follow
      * it.
      */
-    void onLongQueue(long arrivedNanos) {
+    void onLongQueue(long arrivedNanos, int size) {
       if (!growing) {
         growing = true;
         growingSinceNanos = arrivedNanos;
         latecomers = 0;
         calmSeconds = 0;
       }
-      if (latecomers <= BURST && arrivedNanos - growingSinceNanos >= GROWTH.toNanos()) {
+      Duration allowed = size > CROWD ? GROWTH_OF_CROWD : GROWTH;
+      if (latecomers <= BURST && arrivedNanos - growingSinceNanos >= allowed.toNanos()) {
         latecomers++;
       }
     }

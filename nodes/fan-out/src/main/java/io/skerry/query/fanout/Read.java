@@ -95,6 +95,7 @@ public final class Read {
   private final long arrivedNanos;
   private Phases.@Nullable Spread spread;
   private int nodesAsked;
+  private boolean mostAreOnThisMachine;
   private int starts = 1;
   private int nodesSeen = 1;
   private int resting;
@@ -238,7 +239,12 @@ public final class Read {
     } else {
       Map<Address, IntStream.Builder> byNode = route(regions);
       if (!over) {
-        nodesAsked = Math.max(nodesAsked, byNode.size());
+        if (byNode.size() > nodesAsked) {
+          nodesAsked = byNode.size();
+          long here =
+              byNode.keySet().stream().filter(node -> node.host().equals(reader.machine)).count();
+          mostAreOnThisMachine = 2 * here > nodesAsked;
+        }
         beginTiming(byNode.size());
         byNode.forEach(
             (node, ids) -> scans.add(new NodeScan(this, node, ids.build().toArray(), turn)));
@@ -357,7 +363,7 @@ public final class Read {
 
   /** Comes again while a scan lasts. One slow node does not speak for the cluster. */
   void onFoundLong() {
-    if (2 * delayedScans > nodesAsked) {
+    if (2 * delayedScans > nodesAsked || (mostAreOnThisMachine && reader.admission.isStarved())) {
       places.onCrowdsMostNodes();
     }
   }
