@@ -183,6 +183,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} flushes more slowly than it is written to"
 
+      - alert: SkerryTablesNearlyFull
+        expr: max(skerry_controller_tables_fill_ratio) > 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The series have outgrown the storage nodes' tables, or would if one node died
+
       - alert: SkerrySpillFilling
         expr: skerry_storage_spilled_bytes > skerry_storage_spill_limit_bytes / 4
         for: 5m

@@ -15,11 +15,12 @@ class SlowStore:
     """Relays connections to a port. It holds back each request for `delay` seconds, and counts GETs and bytes received.
 
     While `outage` is "fail" it closes each connection that brings a request, and while it is "hang" it first keeps it waiting.
+    While it is "slow" each connection passes on `trickle` bytes a second. If `only` is set, an outage is for the requests that begin so.
     """
 
     def __init__(self, target):
         self.target, self.port, self.delay, self.gets, self.bytes = target, free_port(), 0, 0, 0
-        self.outage = None
+        self.outage, self.only, self.trickle = None, b"", 0
         loop = asyncio.new_event_loop()
         loop.run_until_complete(asyncio.start_server(self.relay, "127.0.0.1", self.port, backlog=1024))
         threading.Thread(target=loop.run_forever, daemon=True).start()
@@ -30,17 +31,21 @@ class SlowStore:
             await asyncio.gather(self.copy(from_client, to_store, True), self.copy(from_store, to_client, False))
 
     async def copy(self, source, sink, requests):
+        chosen = False
         with contextlib.closing(sink):
             while data := await source.read(1 << 18):
                 if not requests:
                     self.bytes += len(data)
-                elif self.outage:
+                elif re.match(rb"[A-Z]+ /\S* HTTP/1.1\r\n", data):
+                    chosen = re.match(self.only, data)
+                    self.gets += bool(re.match(rb"GET /\S*/regions/", data))
+                    await asyncio.sleep(self.delay)
+                if chosen and self.outage == "slow":
+                    await asyncio.sleep(len(data) / self.trickle)
+                elif chosen and self.outage:
                     while self.outage == "hang":
                         await asyncio.sleep(0.5)
                     return
-                elif re.match(rb"[A-Z]+ /\S* HTTP/1.1\r\n", data):
-                    self.gets += bool(re.match(rb"GET /\S*/regions/", data))
-                    await asyncio.sleep(self.delay)
                 sink.write(data)
                 await sink.drain()
 

@@ -96,6 +96,9 @@ public interface SeriesSnapshot extends AutoCloseable {
     return List.of();
   }
 
+  /** Counts work towards the region's load, in points read or the like. For any thread. */
+  default void charge(long work) {}
+
   /** Releases the buffers and files that this snapshot pins. Called once, from any thread. */
   @Override
   void close();

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +79,32 @@ class BalanceTest {
     cluster.setRate(0, 5_000_000);
     assertSettles(cluster, 4);
     assertThat(cluster.ledBy("s1")).containsExactly(0);
+  }
+
+  /** With the hot regions in the mean, no other node was above it, and so none gave. */
+  @Test
+  void fillsNodesThatAreAddedBesideHotRegions() {
+    var cluster = ModelCluster.running(19, 72, 4, ControllerSettings.defaults());
+    IntStream.range(0, 72).forEach(region -> cluster.setRate(region, 5_000));
+    cluster.hotKeys.putAll(Map.of(0, "{site=\"hottest\"}", 71, "{site=\"hot\"}"));
+    cluster.setRate(0, 5_000_000);
+    cluster.setRate(71, 500_000);
+    cluster.run(60_000);
+    cluster.addStorage(3);
+    assertSettles(cluster, 7);
+    assertThat(cluster.counts().stream().sorted().skip(2))
+        .allMatch(count -> count >= 12 && count <= 16);
+  }
+
+  @Test
+  void spreadsTheRegionsThatAreReadMost() {
+    var cluster = ModelCluster.running(20, 120, 4, ControllerSettings.defaults());
+    IntStream.range(0, 120).forEach(region -> cluster.setRate(region, 20_000));
+    List<Integer> watched = cluster.ledBy("s1").subList(0, 8);
+    watched.forEach(region -> cluster.readRates.put(region, 500_000L));
+    assertSettles(cluster, 2);
+    assertThat(cluster.storage.keySet())
+        .allMatch(node -> cluster.ledBy(node).stream().filter(watched::contains).count() == 2);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.controller.process.ControllerSettings;
 import io.skerry.testkit.SimWorld;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,50 @@ class ChurnTest {
     }
     moveAtRandom(90);
     assertThat(cluster.imbalance()).isLessThan(1.5);
+  }
+
+  /**
+   * Tidewire's day: an hour is back-filled and flushed, and then one region in 240 has half a
+   * node's share of the live traffic.
+   */
+  @Test
+  void leavesAloneWhatPassesOrCostsNothing() {
+    cluster.addStorage(NODES);
+    cluster.awaitServed(30_000);
+    cluster.run(10_000);
+    var random = cluster.world.random();
+    double[] sizes =
+        random.doubles(REGIONS).map(_ -> Math.exp(0.7 * random.nextGaussian())).toArray();
+    long before = cluster.epochs();
+    for (int second = 0; second < 65; second++) {
+      for (int region = 0; region < REGIONS; region++) {
+        boolean sent = random.nextDouble() < sizes[region] / 34;
+        cluster.setRate(region, sent ? 130_000 : 0);
+        cluster.buffers[region] += sent ? ModelStorage.BUFFER_LIMIT / 1_400 : 0;
+      }
+      cluster.run(1_000);
+    }
+    long filled = cluster.epochs();
+    IntStream.range(0, REGIONS).forEach(region -> cluster.setRate(region, 0));
+    Arrays.fill(cluster.buffers, 0);
+    cluster.run(30_000);
+    long rested = cluster.epochs();
+    for (int region = 0; region < REGIONS; region++) {
+      cluster.setRate(region, random.nextInt(240) == 0 ? 1_000_000 : 16_000 * sizes[region]);
+    }
+    double busiest = 0;
+    for (int period = 0; period < 12; period++) {
+      moveAtRandom(10);
+      busiest += period < 6 ? 0 : cluster.imbalance() / 6;
+    }
+    long asked = 120_000 / MILLIS_PER_MOVE;
+    long live = cluster.epochs() - rested - asked;
+    System.out.printf(
+        "spread of the day: %d moves in the back-fill, %d at rest, %d beside %d asked; busiest node"
+            + " %.2f in the last minute%n",
+        filled - before, rested - filled, live, asked, busiest);
+    assertThat(rested - before).isLessThan(2L * NODES);
+    assertThat(live).isLessThan(asked / 5 + NODES);
   }
 
   private double topicsPerNode() {

@@ -57,6 +57,8 @@ final class ModelCluster {
   final Map<Integer, Long> fileBytes = new HashMap<>();
 
   final Map<Integer, String> hotKeys = new HashMap<>();
+  final Map<Integer, Long> readRates = new HashMap<>();
+  long tableBytesPerRegion;
 
   private final ControllerSettings settings;
   private final double[] rates;

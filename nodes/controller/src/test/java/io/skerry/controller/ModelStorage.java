@@ -191,7 +191,8 @@ final class ModelStorage implements StorageLink.Listener {
 
   @Override
   public StorageLink.Usage usage() {
-    return new StorageLink.Usage(0, BUFFER_LIMIT);
+    return new StorageLink.Usage(
+        0, BUFFER_LIMIT, cluster.tableBytesPerRegion * held.size(), BUFFER_LIMIT);
   }
 
   @Override
@@ -204,7 +205,12 @@ final class ModelStorage implements StorageLink.Listener {
     return new StorageLink.RegionUsage(
         cluster.written(formatted) >> halvings,
         cluster.buffers[formatted] >> halvings,
-        cluster.fileBytes.getOrDefault(formatted, 0L) >> halvings);
+        cluster.fileBytes.getOrDefault(formatted, 0L) >> halvings,
+        cluster.readRates.getOrDefault(formatted, 0L)
+                * (cluster.world.nowNanos() / 1_000_000)
+                / 1000
+            >> halvings,
+        0);
   }
 
   @Override

@@ -52,6 +52,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** A storage node's whole logic: it puts the parts together and keeps their few timers. */
 public final class StorageNode implements Node {
@@ -61,6 +62,11 @@ public final class StorageNode implements Node {
 
   /** Each region is checked for expired files, and swept, once in so many deletion delays. */
   private static final int DELAYS_PER_ROUND = 6;
+
+  /** About 30 times what a review takes for a region. */
+  private static final long REVIEW_GAP_NANOS_PER_REGION = 150_000;
+
+  private static final int REGIONS_WITHOUT_GAP = 400;
 
   private final Loop loop;
   private final Regions regions;
@@ -82,6 +88,8 @@ public final class StorageNode implements Node {
   private final Map<Integer, RegionOrder> early = new TreeMap<>();
 
   private Loop.Timer tick;
+  private Loop.@Nullable Timer putOffReview;
+  private long reviewedNanos;
   private long roundNanos;
   private int roundLevel;
   private boolean reviewScheduled;
@@ -165,6 +173,7 @@ public final class StorageNode implements Node {
     governor = new Governor(services, workers, regions);
     reads = new Reads(services, regions, snapshots, link);
     scans = new ReadService(context, reads, results, settings.reads());
+    reviewedNanos = loop.nowNanos();
     roundNanos = loop.nowNanos();
     roundLevel = context.formats().level();
     tick = loop.after(BUSY_TICK, this::tick);
@@ -217,7 +226,25 @@ public final class StorageNode implements Node {
     }
   }
 
+  /** A review looks at every region, so with thousands it is put off, or it would fill the loop. */
   private void review() {
+    long wait =
+        reviewedNanos
+            + REVIEW_GAP_NANOS_PER_REGION * (regions.all().size() - REGIONS_WITHOUT_GAP)
+            - loop.nowNanos();
+    if (wait <= 0) {
+      reviewNow();
+    } else if (putOffReview == null) {
+      putOffReview = loop.after(Duration.ofNanos(wait), this::reviewNow);
+    }
+  }
+
+  private void reviewNow() {
+    if (putOffReview != null) {
+      putOffReview.cancel();
+      putOffReview = null;
+    }
+    reviewedNanos = loop.nowNanos();
     reviewScheduled = false;
     services.metrics().publishParts();
     governor.review();
@@ -226,6 +253,7 @@ public final class StorageNode implements Node {
 
   private void tickNow() {
     tick.cancel();
+    reviewedNanos = loop.nowNanos() - REVIEW_GAP_NANOS_PER_REGION * regions.all().size();
     tick();
   }
 
@@ -357,7 +385,11 @@ public final class StorageNode implements Node {
 
     @Override
     public StorageLink.Usage usage() {
-      return new StorageLink.Usage(services.memory().used(), services.memory().limit());
+      return new StorageLink.Usage(
+          services.memory().used(),
+          services.memory().limit(),
+          governor.wantedTableBytes(),
+          services.memory().tableLimit());
     }
 
     @Override
@@ -365,7 +397,11 @@ public final class StorageNode implements Node {
       Region region = regions.get(id);
       return region != null && region.role() instanceof Leader leader
           ? new StorageLink.RegionUsage(
-              leader.intake().writtenBytes(), region.data().bytes(), region.data().fileBytes())
+              leader.intake().writtenBytes(),
+              region.data().bytes(),
+              region.data().fileBytes(),
+              region.data().readWork(),
+              leader.intake().unlabelledLead())
           : new StorageLink.RegionUsage(0, 0);
     }
 

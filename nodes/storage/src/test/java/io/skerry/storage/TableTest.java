@@ -189,6 +189,50 @@ class TableTest {
     assertAllShow();
   }
 
+  /** If each table gave way in its turn, every key would be logged anew in every round. */
+  @ParameterizedTest
+  @ValueSource(doubles = {1.1, 1.2, 1.5})
+  void theLogGrowsWithTheSeriesThatDoNotFit(double times) {
+    Rounds fitting = writeRounds(100);
+    assertThat(fitting.bytesPerPoint).isLessThan(5);
+    Rounds over = writeRounds((int) (100 * times / fitting.wantedShare));
+    assertThat(over.wantedShare).isBetween(times, 1.1 * times);
+    // A new key is logged twice.
+    double spelledBytes = 2 * 112;
+    assertThat(over.bytesPerPoint).isLessThan(1.25 * spelledBytes * (1 - 1 / over.wantedShare));
+
+    rig.host("s1").losePower();
+    rig.lead("s2", 0);
+    assertAllShow();
+  }
+
+  private record Rounds(double bytesPerPoint, double wantedShare) {}
+
+  /** Writes each of so many devices in each region in turn, and measures the later rounds. */
+  private Rounds writeRounds(int devices) {
+    int regions = 32;
+    int rounds = 20;
+    rig = new Rig(1, regions, SETTINGS.withWriteBufferBytes(4 << 20));
+    written.clear();
+    double before = 0;
+    for (int round = -5; round < rounds; round++) {
+      before = round == 0 ? rig.metric("s1", "part_bytes_total") : before;
+      for (int part = 0; part < 4; part++) {
+        for (int region = 0; region < regions; region++) {
+          write(region, devices * part / 4, devices * (part + 1) / 4);
+        }
+        rig.runMillis(1_000);
+        assertThat(rig.memory("s1").tableBytes()).isLessThan(rig.memory("s1").limit());
+      }
+    }
+    double bytes = rig.metric("s1", "part_bytes_total") - before;
+    assertAllShow();
+    var usage = rig.node("s1").orders().usage();
+    return new Rounds(
+        bytes / rounds / regions / devices,
+        (double) usage.tableBytes() / (double) usage.tableLimit());
+  }
+
   @Test
   void aMoveMendsADamagedTable() {
     writeAroundAFlush();

@@ -25,12 +25,16 @@ final class LoadMeter {
   /** What is known of one region. */
   private static final class Load {
     final WriteRate rate;
+    final WriteRate reads;
+    boolean empty;
+    int unlabelledLead;
     private double peakBytes;
     private long atNanos;
 
-    Load(WriteRate rate, long peakBytes, long nowNanos) {
-      this.rate = rate;
-      this.peakBytes = (double) peakBytes;
+    Load(RegionUsage usage, RegionOrder.Lead order, long nowNanos) {
+      rate = new WriteRate(usage.writtenBytes(), order.bytesPerSecond(), nowNanos);
+      reads = new WriteRate(usage.readWork(), order.readsPerSecond(), nowNanos);
+      peakBytes = (double) order.memoryBytes();
       atNanos = nowNanos;
     }
 
@@ -40,6 +44,9 @@ final class LoadMeter {
 
     void sample(RegionUsage usage, long nowNanos) {
       rate.sample(usage.writtenBytes(), nowNanos);
+      reads.sample(usage.readWork(), nowNanos);
+      empty = usage.writtenBytes() + usage.bufferBytes() + usage.fileBytes() == 0;
+      unlabelledLead = usage.unlabelledLead();
       double kept = StrictMath.exp(-(nowNanos - atNanos) / 1e9 / PEAK_SECONDS);
       peakBytes = Math.max((double) usage.bufferBytes(), peakBytes * kept);
       atNanos = nowNanos;
@@ -52,7 +59,10 @@ final class LoadMeter {
   private final SequencedMap<Integer, Load> rates = new LinkedHashMap<>();
 
   private long bytesPerSecond;
+  private long readsPerSecond;
   private long memoryBytes;
+  private int emptyRegions;
+  private int unlabelledLead;
   private int largestRegion = -1;
 
   LoadMeter(IntFunction<RegionUsage> usage) {
@@ -65,10 +75,8 @@ final class LoadMeter {
    */
   void add(RegionOrder.Lead order, long nowNanos) {
     int region = order.region();
-    long inherited = order.bytesPerSecond();
     if (!rates.containsKey(region)) {
-      var rate = new WriteRate(usage.apply(region).writtenBytes(), inherited, nowNanos);
-      var load = new Load(rate, order.memoryBytes(), nowNanos);
+      var load = new Load(usage.apply(region), order, nowNanos);
       rates.putFirst(region, load);
       tally(load, 1);
     }
@@ -83,7 +91,10 @@ final class LoadMeter {
 
   private void tally(Load load, int sign) {
     bytesPerSecond += sign * load.rate.perSecond();
+    readsPerSecond += sign * load.reads.perSecond();
     memoryBytes += sign * load.memoryBytes();
+    emptyRegions += load.empty ? sign : 0;
+    unlabelledLead += sign * load.unlabelledLead;
   }
 
   /** Call once a second. */
@@ -112,6 +123,18 @@ final class LoadMeter {
     return memoryBytes;
   }
 
+  long readsPerSecond() {
+    return readsPerSecond;
+  }
+
+  int emptyRegions() {
+    return emptyRegions;
+  }
+
+  int unlabelledLead() {
+    return unlabelledLead;
+  }
+
   long largestRegionBytes() {
     return rates.containsKey(largestRegion) ? usage.apply(largestRegion).bufferBytes() : 0;
   }
@@ -129,7 +152,8 @@ final class LoadMeter {
                   now.fileBytes(),
                   hotKey.apply(region),
                   load.memoryBytes(),
-                  load.rate.steadyPerSecond()));
+                  load.rate.steadyPerSecond(),
+                  load.reads.perSecond()));
         });
     return loads;
   }

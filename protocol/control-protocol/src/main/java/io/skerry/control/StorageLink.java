@@ -92,8 +92,12 @@ public final class StorageLink extends ControlLink {
     }
   }
 
-  /** A node's memory. */
-  public record Usage(long bufferBytes, long bufferLimit) {}
+  /** A node's memory. See {@link NodeStatus.Storage}. */
+  public record Usage(long bufferBytes, long bufferLimit, long tableBytes, long tableLimit) {
+    public Usage(long bufferBytes, long bufferLimit) {
+      this(bufferBytes, bufferLimit, 0, 0);
+    }
+  }
 
   /** What waits for the object store. See {@link NodeStatus.Storage}. */
   public record Backlog(
@@ -103,10 +107,14 @@ public final class StorageLink extends ControlLink {
    * One region's memory and traffic.
    *
    * @param writtenBytes a running count of the bytes of writes taken as leader, from any origin
+   * @param readWork a running count of the points that were read, or work like it. One costs a node
+   *     about as much as a byte of writes
+   * @param unlabelledLead see {@link NodeStatus.Storage#unlabelledLead}
    */
-  public record RegionUsage(long writtenBytes, long bufferBytes, long fileBytes) {
+  public record RegionUsage(
+      long writtenBytes, long bufferBytes, long fileBytes, long readWork, int unlabelledLead) {
     public RegionUsage(long writtenBytes, long bufferBytes) {
-      this(writtenBytes, bufferBytes, 0);
+      this(writtenBytes, bufferBytes, 0, 0, 0);
     }
   }
 
@@ -166,7 +174,12 @@ public final class StorageLink extends ControlLink {
         backlog.slowedRegions(),
         backlog.spilledBytes(),
         backlog.furthestBehind(),
-        backlog.secondsLeft());
+        backlog.secondsLeft(),
+        meter.readsPerSecond(),
+        usage.tableBytes(),
+        usage.tableLimit(),
+        meter.emptyRegions(),
+        meter.unlabelledLead());
   }
 
   @Override

@@ -75,6 +75,19 @@ class AlertsFireTest {
   }
 
   @Test
+  void forSeriesThatOutgrowTheirTablesAndLackTheirPartitionLabel() throws Exception {
+    start("--storage 2 --regions 16 --write-buffer 8MiB --partition-by site");
+    String fleet =
+        random
+            .longs(100_000)
+            .mapToObj(id -> "meter,Site=%x,serial=%o v=1".formatted(id, id))
+            .collect(joining("\n"));
+    monitor.await(() -> cluster.write(fleet), "TablesNearlyFull");
+    assertThat(Programs.run(Programs.skerry(), "status", "--url=" + cluster.url()))
+        .contains("Partitioned by site", "their tables.", "lack the partition label site");
+  }
+
+  @Test
   void forASlowNode() throws Exception {
     start("--storage 3 --regions 6 --failure-timeout 5s --balance off");
     NodeProcess slow = cluster.regionLeader(0);

@@ -66,6 +66,10 @@ public final class AdminApi {
         listing("/admin/topics", new AdminRequest.ListTopics()),
         listing("/admin/problems", new AdminRequest.ListProblems()),
         listing("/admin/moves", new AdminRequest.ListMoves()),
+        Route.get(
+            "/admin/partition-labels",
+            Access.ADMIN,
+            http -> respond(http, context.cluster().partitionBy())),
         action("/admin/regions/{id}/move", AdminApi::move),
         action("/admin/regions/{id}/split", http -> new AdminRequest.Split(regionOf(http))),
         action("/admin/nodes/{id}/drain", http -> new AdminRequest.Drain(http.pathVariable("id"))),

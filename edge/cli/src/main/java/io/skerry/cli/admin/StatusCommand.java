@@ -25,6 +25,8 @@ public final class StatusCommand extends AdminCommand {
     for (String part : List.of("nodes", "topics", "regions", "problems")) {
       status.set(part, client.get(admin + "/" + part));
     }
+    JsonNode labels = partitionLabels(client, admin);
+    status.set("partition_labels", labels);
     JsonNode regions = status.path("regions");
     String text =
         Table.of(
@@ -38,11 +40,31 @@ public final class StatusCommand extends AdminCommand {
             + (allRegions
                 ? Table.of("region", regions, "id leader followers epoch topic state buffer_bytes")
                 : "")
+            + describeLabels(labels)
             + regions.size()
             + " regions: "
             + countsByState(regions)
             + status.path("problems").valueStream().map(StatusCommand::describe).collect(joining());
     return new Result(status, text);
+  }
+
+  /** Null from a gateway of 0.8.0, which does not tell them. */
+  private static JsonNode partitionLabels(ClusterClient client, String admin) throws IOException {
+    try {
+      return client.get(admin + "/partition-labels");
+    } catch (ClusterClient.Refused refused) {
+      if (refused.status != 404) {
+        throw refused;
+      }
+      return JsonNodeFactory.instance.nullNode();
+    }
+  }
+
+  private static String describeLabels(JsonNode labels) {
+    String names = labels.valueStream().map(JsonNode::asString).collect(joining(", "));
+    return labels.isNull()
+        ? ""
+        : "Partitioned by " + (names.isEmpty() ? "all labels" : names) + "\n";
   }
 
   /** Problems come last, where a long listing cannot scroll them away. */

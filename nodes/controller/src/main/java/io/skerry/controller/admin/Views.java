@@ -226,6 +226,8 @@ public final class Views {
               crowded.stream().map(Member::id).toList(),
               crowded.stream().mapToInt(node -> node.storage.followersWithoutRoom()).sum()));
     }
+    new TableRoom(roster.usable(Role.STORAGE)).problem().ifPresent(problems::add);
+    problems.addAll(new PartitionFit(around.cluster().partitionBy(), storage).problems());
     around.storeAccess().problem().ifPresent(problems::add);
     awaitingStore().ifPresent(problems::add);
     firstDamage().ifPresent(problems::add);
@@ -367,6 +369,12 @@ public final class Views {
             "skerry_store_outage_seconds_left",
             "How long writes would last without the object store; +Inf on a standby")
         .set(active ? backlog().secondsLeft() : Double.POSITIVE_INFINITY);
+    around
+        .metrics()
+        .gauge(
+            "skerry_controller_tables_fill_ratio",
+            "How full the fullest node's tables of series would be if another node died")
+        .set(scale * new TableRoom(roster.usable(Role.STORAGE)).fillAfterDeath());
     zoneRisks.publish(around.metrics(), topics, active);
     publishWaits(topics, scale);
   }
@@ -485,7 +493,7 @@ public final class Views {
     return node.leads.stream()
         .map(regions::get)
         .filter(region -> !topics.blocked(region.topic))
-        .mapToLong(region -> RegionMap.rateOf(region, node))
+        .mapToLong(region -> RegionMap.loadOf(region, node))
         .sum();
   }
 

@@ -68,12 +68,13 @@ final class BalancePlan {
     this.weights = weights;
     this.movable = movable;
     this.targets = targets;
-    mean = mean(weights);
+    mean = mean(placer, weights);
     memory = new MemoryPlan(weights.keySet());
   }
 
-  static double mean(Map<Member, Double> weights) {
-    return weights.values().stream().mapToDouble(Double::doubleValue).average().orElse(0);
+  /** Without the load that cannot be divided. */
+  static double mean(Placer placer, Map<Member, Double> weights) {
+    return placer.shareOf(weights.values().stream().mapToDouble(Double::doubleValue).sum());
   }
 
   List<Step> steps() {

@@ -98,17 +98,19 @@ public final class Balancer {
       return;
     }
     Map<Member, Double> weights = weigh(placer);
-    imbalance.observe(weights);
+    double mean = BalancePlan.mean(placer, weights);
+    imbalance.observe(weights, mean);
     if (surveying || now < settledAt) {
       return;
     }
     evenOutFollowers(placer);
-    List<Member> uneven = imbalance.uneven(placer.nodes());
+    List<Member> uneven = imbalance.uneven(placer.nodes(), this::isHot);
     List<Member> crowded = new MemoryPlan(placer.nodes()).crowded();
     if (uneven.stream().anyMatch(node -> movesAllowed() > 0 || imbalance.urgent(node))
         || (movesAllowed() > 0 && !crowded.isEmpty())) {
       List<Member> sources =
-          Stream.concat(sources(weights, uneven).stream(), crowded.stream().limit(MAX_SOURCES))
+          Stream.concat(
+                  sources(weights, mean, uneven).stream(), crowded.stream().limit(MAX_SOURCES))
               .distinct()
               .toList();
       surveying = true;
@@ -122,8 +124,8 @@ public final class Balancer {
   }
 
   /** The nodes that may have to give, heaviest first. Any can help to fill a light node. */
-  private static List<Member> sources(Map<Member, Double> weights, List<Member> uneven) {
-    double mean = BalancePlan.mean(weights);
+  private static List<Member> sources(
+      Map<Member, Double> weights, double mean, List<Member> uneven) {
     ToDoubleFunction<Member> excess = node -> weights.getOrDefault(node, mean) - mean;
     boolean anyLight = uneven.stream().anyMatch(node -> excess.applyAsDouble(node) < 0);
     return (anyLight ? weights.keySet() : uneven)
@@ -182,10 +184,14 @@ public final class Balancer {
           && 3 * node.storage.largestRegionBytes() > node.storage.bufferLimit()) {
         hotUntil.put(node, now + HEAT_TICKS);
       }
-      boolean hot = hotUntil.getOrDefault(node, 0L) > now;
-      weights.put(node, placer.weight(node) + (hot ? HEAT_SHARE_OF_MEAN * placer.mean() : 0));
+      weights.put(
+          node, placer.weight(node) + (isHot(node) ? HEAT_SHARE_OF_MEAN * placer.mean() : 0));
     }
     return weights;
+  }
+
+  private boolean isHot(Member node) {
+    return hotUntil.getOrDefault(node, 0L) > around.ticks().now();
   }
 
   /** A node that waits for the store takes fewer writes, and so looks lighter than it is. */

@@ -4,6 +4,7 @@ import io.skerry.controller.cluster.Member;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * For how long each node's load has been away from the mean. It counts for each node by itself,
@@ -12,6 +13,9 @@ import java.util.Map;
  * <p>Load that comes in a few large requests, as back-fill does, puts many nodes outside it by
  * chance, and others by the time that their regions have moved. So the band is widened to what the
  * usual node's jitter explains.
+ *
+ * <p>A difference that is real may still pass before its mending has paid. So the smaller it is,
+ * the longer it must have lasted, and it counts for nothing while the traffic is fading.
  */
 final class Imbalance {
   /** A node outside these shares of the mean, for some seconds running, is uneven. */
@@ -19,6 +23,12 @@ final class Imbalance {
 
   private static final double LIGHT = 0.75;
   private static final int SECONDS_UNEVEN = 4;
+
+  /** A few moves cost about as much CPU time as this much load. */
+  private static final double WORTH_MOVING_BYTES = 16 << 20;
+
+  /** A difference that has lasted this long is mended, however little it has come to. */
+  private static final int SECONDS_LASTING = 45;
 
   /** It is urgent if it stays outside these for longer than a run of operators' moves explains. */
   private static final double FAR_HEAVY = 1.5;
@@ -32,6 +42,9 @@ final class Imbalance {
   /** Jitter is remembered for about as long as a node remembers its load. */
   private static final double MEMORY_SECONDS = 15;
 
+  /** Traffic is fading while it is under this share of the smoothed load. */
+  private static final double FADING = 0.25;
+
   /** Chance seldom takes any of a thousand nodes this many standard deviations from the mean. */
   private static final double DEVIATIONS = 4;
 
@@ -43,6 +56,7 @@ final class Imbalance {
    *
    * @param change since the second before
    * @param jitter the mean square by which a change differs from the last, which no trend adds to
+   * @param unevenBytes what its distance from the mean has come to while it has been uneven
    */
   private record Streak(
       double share,
@@ -51,8 +65,9 @@ final class Imbalance {
       int regions,
       int secondsStill,
       int secondsUneven,
+      double unevenBytes,
       int secondsFar) {
-    static final Streak NONE = new Streak(1, 0, 0, 0, 0, 0, 0);
+    static final Streak NONE = new Streak(1, 0, 0, 0, 0, 0, 0, 0);
 
     /** A change of its regions, or of the number of nodes, is a step in its share and no chance. */
     Streak next(double nextShare, int nextRegions, Second second) {
@@ -60,14 +75,25 @@ final class Imbalance {
       int still = nextRegions == regions && second.sameNodes ? secondsStill + 1 : 0;
       double surprise = still > SECONDS_TO_REPORT ? nextChange - change : 0;
       boolean real = Math.abs(nextShare - 1) > second.chance || nextShare < NEARLY_EMPTY;
+      boolean far = real && (nextShare > FAR_HEAVY || nextShare < FAR_LIGHT);
+      boolean uneven = far || (real && !second.fading && (nextShare > HEAVY || nextShare < LIGHT));
       return new Streak(
           nextShare,
           nextChange,
           jitter + surprise * surprise / MEMORY_SECONDS - jitter * second.renewed,
           nextRegions,
           still,
-          real && (nextShare > HEAVY || nextShare < LIGHT) ? secondsUneven + 1 : 0,
-          real && (nextShare > FAR_HEAVY || nextShare < FAR_LIGHT) ? secondsFar + 1 : 0);
+          uneven ? secondsUneven + 1 : 0,
+          uneven ? unevenBytes + Math.abs(nextShare - 1) * second.mean : 0,
+          far ? secondsFar + 1 : 0);
+    }
+
+    boolean isWorthMending(boolean pressed) {
+      return secondsUneven >= SECONDS_UNEVEN
+          && (pressed
+              || secondsFar > 0
+              || unevenBytes > WORTH_MOVING_BYTES
+              || secondsUneven >= SECONDS_LASTING);
     }
   }
 
@@ -77,20 +103,24 @@ final class Imbalance {
    * @param chance how far from the mean a share may lie by chance
    * @param renewed the part of the loads that is new. When traffic stops, the shares keep what
    *     chance made of them, so the jitter must stay too
+   * @param fading whether the mean is mostly what is left of earlier traffic
    */
-  private record Second(double chance, double renewed, boolean sameNodes) {}
+  private record Second(
+      double mean, double chance, double renewed, boolean fading, boolean sameNodes) {}
 
   private Map<Member, Streak> streaks = new HashMap<>();
   private double lastMean;
 
   /** Call once a second. */
-  void observe(Map<Member, Double> weights) {
-    double mean = BalancePlan.mean(weights);
+  void observe(Map<Member, Double> weights, double mean) {
     double keptLoad = lastMean * StrictMath.exp(-1 / MEMORY_SECONDS);
+    double renewed = Math.clamp(1 - keptLoad / mean, 0, 1 / MEMORY_SECONDS);
     var second =
         new Second(
+            mean,
             DEVIATIONS * usualDeviation(),
-            Math.clamp(1 - keptLoad / mean, 0, 1 / MEMORY_SECONDS),
+            renewed,
+            renewed < FADING / MEMORY_SECONDS,
             weights.size() == streaks.size());
     Map<Member, Streak> next = HashMap.newHashMap(weights.size());
     weights.forEach(
@@ -111,8 +141,9 @@ final class Imbalance {
         : Math.sqrt(jitters[(jitters.length - 1) / 2] * MEMORY_SECONDS / 4);
   }
 
-  List<Member> uneven(List<Member> nodes) {
-    return nodes.stream().filter(node -> streak(node).secondsUneven >= SECONDS_UNEVEN).toList();
+  /** Those worth mending. One that is pressed for memory need not show that its load will last. */
+  List<Member> uneven(List<Member> nodes, Predicate<Member> pressed) {
+    return nodes.stream().filter(node -> streak(node).isWorthMending(pressed.test(node))).toList();
   }
 
   boolean urgent(Member node) {

@@ -21,6 +21,11 @@ final class MemoryPlan {
   /** Memory is left out of account until some node needs this part of its buffer. */
   private static final int NEGLIGIBLE_ONE_IN = 128;
 
+  /**
+   * Under this part of its buffer a node flushes nothing for room, so relief would gain nothing.
+   */
+  private static final int AMPLE_ONE_IN = 4;
+
   private final Map<Member, Double> shares = new LinkedHashMap<>();
   private final double sharePerByte;
 
@@ -47,6 +52,7 @@ final class MemoryPlan {
   List<Member> crowded() {
     List<Member> nodes = new ArrayList<>(shares.keySet());
     nodes.removeIf(node -> share(node) <= CROWDED);
+    nodes.removeIf(node -> AMPLE_ONE_IN * node.storage.memoryBytes() <= node.storage.bufferLimit());
     nodes.sort(Comparator.<Member>comparingDouble(this::share).reversed());
     return nodes;
   }

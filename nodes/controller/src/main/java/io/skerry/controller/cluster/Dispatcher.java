@@ -50,7 +50,13 @@ public final class Dispatcher {
       order(
           roster.get(move.target()),
           new Lead(
-              region.id, move.epoch(), from, region.held, region.rateAtMove, region.memoryAtMove));
+              region.id,
+              move.epoch(),
+              from,
+              region.held,
+              region.rateAtMove,
+              region.memoryAtMove,
+              region.readsAtMove));
     }
     keepCaretaker(region);
     List<Integer> caughtUp = new ArrayList<>();

@@ -93,8 +93,11 @@ public final class Member {
   public int movesOut;
   public long avoidUntil;
 
-  /** As last reported, and then adjusted by each placement until the next report. */
-  public long bytesPerSecond;
+  /** Its writes and reads as last reported, and then adjusted by each placement. */
+  public long load;
+
+  /** The region with the most load at its last survey. It may have left since. */
+  public @Nullable Region busiest;
 
   /** What a log node last reported. */
   public long journalBytesPerSecond;
@@ -215,8 +218,8 @@ public final class Member {
     leadsByTopic[topic] += change;
   }
 
-  void expectTraffic(long regionBytesPerSecond) {
-    bytesPerSecond += regionBytesPerSecond;
+  void expectTraffic(long regionLoad) {
+    load += regionLoad;
     if (reportsTooEarly == 0) {
       reportsTooEarly = 2;
     }
@@ -224,8 +227,8 @@ public final class Member {
 
   public void onStatus(NodeStatus.Storage status) {
     storage = status;
-    long reported = status.bytesPerSecond();
-    bytesPerSecond = reportsTooEarly > 0 ? Math.max(bytesPerSecond, reported) : reported;
+    long reported = status.bytesPerSecond() + status.readsPerSecond();
+    load = reportsTooEarly > 0 ? Math.max(load, reported) : reported;
     reportsTooEarly = Math.max(0, reportsTooEarly - 1);
   }
 

@@ -55,6 +55,7 @@ public final class Region {
   /** As of the last survey of its leader, or -1. */
   public long bytesPerSecond = -1;
 
+  public long readsPerSecond;
   public long steadyBytesPerSecond;
   public long bufferBytes;
   public long memoryBytes;
@@ -71,6 +72,8 @@ public final class Region {
   /** The rate on which the balancer planned the latest move; 0 after any other move. */
   public long rateAtMove;
 
+  public long readsAtMove;
+
   /** Its {@link #memoryBytes} as the latest move began. */
   public long memoryAtMove;
 
@@ -84,6 +87,11 @@ public final class Region {
   /** Whether it holds so much of its leader's write buffer that its heavy senders must wait. */
   public boolean fillsBufferOf(Member leader) {
     return 3 * bufferBytes > leader.storage.bufferLimit();
+  }
+
+  /** Its writes and reads as of the last survey, or -1. */
+  public long load() {
+    return bytesPerSecond + readsPerSecond;
   }
 
   public boolean moving() {

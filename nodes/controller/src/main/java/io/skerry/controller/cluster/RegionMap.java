@@ -217,8 +217,8 @@ public final class RegionMap {
     if (!before.leader().isEmpty() && !before.destination().equals(placement.destination())) {
       Member from = roster.get(before.destination());
       long rate =
-          from.process == null && region.bytesPerSecond < 0 ? meanRate() : rateOf(region, from);
-      from.bytesPerSecond = Math.max(0, from.bytesPerSecond - rate);
+          from.process == null && region.bytesPerSecond < 0 ? meanLoad() : loadOf(region, from);
+      from.load = Math.max(0, from.load - rate);
       roster.get(placement.destination()).expectTraffic(rate);
     }
     index(region, before, -1);
@@ -230,23 +230,23 @@ public final class RegionMap {
    * A controller knows nothing of the load of a node that died with its predecessor. If those
    * regions weighed nothing, the few lightest nodes would be given them all.
    */
-  private long meanRate() {
-    long bytesPerSecond = 0;
+  private long meanLoad() {
+    long load = 0;
     int led = 0;
     for (Member node : roster.withRole(Role.STORAGE)) {
       if (node.up()) {
-        bytesPerSecond += node.bytesPerSecond;
+        load += node.load;
         led += node.leads.size();
       }
     }
-    return bytesPerSecond / Math.max(1, led);
+    return load / Math.max(1, led);
   }
 
-  /** The region's write rate, or else the mean of its node's regions. */
-  public static long rateOf(Region region, Member leader) {
+  /** The region's load, or else the mean of its node's regions. */
+  public static long loadOf(Region region, Member leader) {
     return region.bytesPerSecond >= 0
-        ? region.bytesPerSecond
-        : leader.bytesPerSecond / Math.max(1, leader.leads.size());
+        ? region.load()
+        : leader.load / Math.max(1, leader.leads.size());
   }
 
   private void index(Region region, Placement placement, int sign) {

@@ -35,15 +35,19 @@ public final class Surveys {
   }
 
   public void onLoads(Member node, List<ControlMessage.RegionLoad> loads) {
+    node.busiest = null;
     for (ControlMessage.RegionLoad load : loads) {
       Region region = regions.get(load.region());
       if (node.equals(region.holder)) {
         region.bytesPerSecond = load.bytesPerSecond();
+        region.readsPerSecond = load.readsPerSecond();
         region.steadyBytesPerSecond = load.steadyBytesPerSecond();
         region.bufferBytes = load.bufferBytes();
         region.memoryBytes = load.memoryBytes();
-
         region.hotKey = load.hotKey();
+        if (node.busiest == null || region.load() > node.busiest.load()) {
+          node.busiest = region;
+        }
       }
     }
     rounds.forEach(round -> round.silent.remove(node));

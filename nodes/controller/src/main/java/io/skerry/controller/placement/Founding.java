@@ -122,7 +122,7 @@ public final class Founding {
   }
 
   private void welcome(List<Member> nodes) {
-    if (around.settings().balance() && nodes.stream().anyMatch(node -> node.bytesPerSecond > 0)) {
+    if (around.settings().balance() && nodes.stream().anyMatch(node -> node.load > 0)) {
       // There is load to go by now, which is the balancer's business.
       openUntil = 0;
     } else if (nodes.stream().allMatch(this::allAtRest)) {

@@ -98,6 +98,7 @@ public final class Moves {
       ration.onOperatorMove();
     }
     region.rateAtMove = reason == Reason.BALANCE ? Math.max(0, region.bytesPerSecond) : 0;
+    region.readsAtMove = reason == Reason.BALANCE ? region.readsPerSecond : 0;
     region.memoryAtMove = region.memoryBytes;
     track(region, target, reason);
     regions.place(

@@ -50,10 +50,31 @@ public final class Placer {
     now = around.ticks().now();
     double rate = 0;
     for (Member node : roster.withRole(Role.STORAGE)) {
-      rate += node.leads.isEmpty() ? 0 : (double) node.bytesPerSecond;
+      rate += node.leads.isEmpty() ? 0 : (double) node.load;
     }
     idleWeight = IDLE_BYTES_PER_SECOND + IDLE_SHARE_OF_MEAN * rate / regions;
-    mean = (rate + idleWeight * regions) / Math.max(1, nodes.size());
+    mean = shareOf(rate + idleWeight * regions);
+  }
+
+  /**
+   * What each node would have of this much weight. A region that is more than that cannot be
+   * divided, so it counts as having a node to itself, and the others share the rest.
+   */
+  public double shareOf(double total) {
+    double rest = total;
+    int sharing = Math.max(1, nodes.size());
+    double[] busiest = nodes.stream().mapToDouble(Placer::busiestLoad).sorted().toArray();
+    while (sharing > 1 && busiest[sharing - 1] > rest / sharing) {
+      rest -= busiest[--sharing];
+    }
+    return Math.max(idleWeight, rest / sharing);
+  }
+
+  private static double busiestLoad(Member node) {
+    Region region = node.busiest;
+    return region == null || !node.leads.contains(region.id)
+        ? 0
+        : Math.min(region.load(), node.load);
   }
 
   /** The nodes that may be given regions. */
@@ -70,11 +91,11 @@ public final class Placer {
   }
 
   public double weight(Member node) {
-    return (double) node.bytesPerSecond + idleWeight * node.leads.size();
+    return (double) node.load + idleWeight * node.leads.size();
   }
 
   public double weight(Region region, Member leader) {
-    return (double) RegionMap.rateOf(region, leader) + idleWeight;
+    return (double) RegionMap.loadOf(region, leader) + idleWeight;
   }
 
   /** How much lighter than it is a node counts when it competes for this region. */

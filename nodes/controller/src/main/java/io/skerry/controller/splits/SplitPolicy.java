@@ -85,7 +85,7 @@ public final class SplitPolicy {
       return;
     }
     List<Member> nodes = roster.usable(Role.STORAGE);
-    double total = nodes.stream().mapToLong(node -> node.bytesPerSecond).sum();
+    double total = nodes.stream().mapToLong(node -> node.storage.bytesPerSecond()).sum();
     double rate = (double) region.bytesPerSecond;
     boolean hot =
         rate * nodes.size() > HOT_SHARE_OF_MEAN_NODE * total
@@ -97,7 +97,7 @@ public final class SplitPolicy {
 
   public void everySecond() {
     List<Member> nodes = roster.usable(Role.STORAGE);
-    if (nodes.stream().allMatch(node -> node.bytesPerSecond == 0)) {
+    if (nodes.stream().allMatch(node -> node.storage.bytesPerSecond() == 0)) {
       enoughAt = around.ticks().now();
       return;
     }
@@ -105,7 +105,8 @@ public final class SplitPolicy {
     List<Member> asked =
         Stream.of(
                 nodes.get(turn++ % nodes.size()),
-                Collections.max(nodes, Comparator.comparingLong(node -> node.bytesPerSecond)))
+                Collections.max(
+                    nodes, Comparator.comparingLong(node -> node.storage.bytesPerSecond())))
             .distinct()
             .toList();
     surveys.ask(asked, () -> review(asked));

@@ -124,6 +124,11 @@ public final class RegionTable {
     return bytes;
   }
 
+  /** The share of that which came since the last freeze, and so also fills the live buffer. */
+  public double unpaidShare() {
+    return lacking || bytes <= paidBytes ? 0 : (double) (bytes - paidBytes) / (double) bytes;
+  }
+
   /** Tells the budget of the table's size, which readers' indexes add to. */
   public void measure() {
     if (!lacking) {

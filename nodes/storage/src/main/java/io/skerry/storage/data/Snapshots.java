@@ -57,7 +57,8 @@ public final class Snapshots {
                 () -> {});
     long id = nextId++;
     RevocableSnapshot snapshot =
-        new RevocableSnapshot(view, data.changes().now(), data.spellings(), () -> release(id));
+        new RevocableSnapshot(
+            view, data.changes().now(), data.spellings(), data.readWork, () -> release(id));
     buffers.forEach(Buffer::pin);
     List<LocalFile> files = data.buffers().files();
     files.forEach(LocalFile::pin);

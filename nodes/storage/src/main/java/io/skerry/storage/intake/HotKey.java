@@ -23,6 +23,9 @@ public final class HotKey {
   private final int[] latest = new int[SAMPLES];
   private long samples;
 
+  /** A bit for each of the latest samples. */
+  private long lackingLabels;
+
   // Boyer and Moore's majority vote, with a cap so that it follows a change of traffic.
   private Slice candidate = Slice.EMPTY;
   private int candidatePartition;
@@ -38,11 +41,17 @@ public final class HotKey {
     // A split divides rows without partition labels, even while they all have one partition.
     int partition = spreading.partitionOf(key);
     latest[(int) (samples++ % SAMPLES)] = partition;
+    lackingLabels = lackingLabels << 1 | (spreading.lacksPartitionLabels(key) ? 1 : 0);
     if (votes == 0) {
       candidate = Slice.of(key.toArray());
       candidatePartition = partition;
     }
     votes = Math.min(SAMPLES, votes + (partition == candidatePartition ? 1 : -1));
+  }
+
+  /** By how many the latest samples without any partition label outnumber the others. */
+  public int unlabelledLead() {
+    return 2 * Long.bitCount(lackingLabels) - (int) Math.min(samples, SAMPLES);
   }
 
   /** The key's partition labels, as a selector; empty if no key has most of the writes. */

@@ -381,6 +381,11 @@ public final class Intake {
     return hotKey == null ? "" : hotKey.name();
   }
 
+  /** See {@link HotKey#unlabelledLead}. */
+  public int unlabelledLead() {
+    return hotKey == null ? 0 : hotKey.unlabelledLead();
+  }
+
   /** Runs a task once all that is logged is committed. No part may be accepted meanwhile. */
   public void whenAllCommitted(Runnable task) {
     if (answered == logged) {

@@ -64,6 +64,11 @@ public final class Governor {
     return calm;
   }
 
+  /** See {@link TablePolicy#wantedBytes}. */
+  public long wantedTableBytes() {
+    return tables.wantedBytes();
+  }
+
   /** What the controller is told, for {@code status}. */
   public StorageLink.Backlog backlog() {
     long spilledBytes = services.spiller().diskBytes();

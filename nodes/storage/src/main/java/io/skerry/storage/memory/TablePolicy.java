@@ -5,22 +5,44 @@ import io.skerry.storage.region.Leader;
 import io.skerry.storage.region.Region;
 import io.skerry.storage.region.Role;
 import io.skerry.storage.services.Services;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** Frees the keys that have gone quiet, and keeps a node's tables within their budget. */
+/**
+ * Frees the keys that have gone quiet, and keeps a node's tables within their budget.
+ *
+ * <p>Series come round in turn, so if each table gave way in its turn, every key would be logged
+ * anew each time. Instead the settled tables stay, and the same few end with each of their flushes.
+ */
 final class TablePolicy {
+  /** A table, and how much of it came since its region's last flush. */
+  private record Table(Leader leader, long bytes, double newShare) {
+    long paidBytes() {
+      return (long) ((double) bytes * (1 - newShare));
+    }
+  }
+
   private final Services services;
+  private long wantedBytes;
 
   TablePolicy(Services services) {
     this.services = services;
   }
 
+  /** What the leaders' tables would take if all had room, as of the last review. */
+  long wantedBytes() {
+    return wantedBytes;
+  }
+
   void review(List<Leader> leaders, List<Region> followed) {
+    wantedBytes = 0;
     long excess = -services.memory().tableLimit();
     for (Leader leader : leaders) {
       restartIfStoredOnce(leader);
       leader.data().table().measure();
+      leader.setTableFits(true);
+      wantedBytes += leader.wantedTableBytes();
       excess += leader.restartsTable() ? 0 : leader.tableBytes();
     }
     // Followers' tables give way, and leaders' do not restart for them.
@@ -35,7 +57,7 @@ final class TablePolicy {
       }
     }
     if (excess > 0) {
-      restartLargest(leaders, excess);
+      ration(leaders);
     } else {
       restartOneQuiet(leaders);
     }
@@ -64,17 +86,36 @@ final class TablePolicy {
     }
   }
 
-  private static void restartLargest(List<Leader> leaders, long excess) {
-    List<Leader> largestFirst =
+  private void ration(List<Leader> leaders) {
+    List<Table> settledFirst =
         leaders.stream()
             .filter(leader -> !leader.restartsTable() && leader.data().table().bytes() > 0)
-            .sorted(Comparator.comparingLong(leader -> -leader.tableBytes()))
+            .map(
+                leader ->
+                    new Table(leader, leader.tableBytes(), leader.data().table().unpaidShare()))
+            .sorted(Comparator.comparingDouble(Table::newShare).thenComparingLong(Table::bytes))
             .toList();
-    long left = excess;
-    for (Leader leader : largestFirst) {
-      if (left > 0) {
-        left -= leader.tableBytes();
-        leader.restartTable();
+    List<Table> leftOut = new ArrayList<>();
+    long room = services.memory().tableLimit();
+    long paidExcess = -room;
+    long excess = -services.memory().tableCeiling();
+    for (Table table : settledFirst) {
+      paidExcess += table.paidBytes();
+      excess += table.bytes;
+      if (table.bytes <= room) {
+        room -= table.bytes;
+      } else {
+        table.leader.setTableFits(false);
+        leftOut.add(table);
+      }
+    }
+    // Their new keys fill buffers, which bounds them. What does not must end at once.
+    leftOut.sort(Comparator.comparingLong(table -> -table.bytes));
+    for (Table table : leftOut) {
+      if (excess > 0 || (paidExcess > 0 && table.newShare() < 1)) {
+        excess -= table.bytes;
+        paidExcess -= table.paidBytes();
+        table.leader.giveUpTable();
       }
     }
   }

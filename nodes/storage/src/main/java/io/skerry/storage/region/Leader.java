@@ -28,6 +28,10 @@ public final class Leader implements Role {
 
   private long flushWantedThrough;
   private boolean restartWanted;
+  private boolean tableFits = true;
+
+  /** The size of the table that its last flush gave up for lack of room; 0 if it gave none up. */
+  private long lostTableBytes;
 
   /** The last entry of this epoch that only started the table again; 0 if none did. */
   private long restartedAt;
@@ -195,6 +199,11 @@ public final class Leader implements Role {
     if (!open()) {
       return;
     }
+    if (!restartsTable() && !data.applier().awaitsFreeze() && data.buffers().hasLiveEntries()) {
+      lostTableBytes = tableFits ? 0 : tableBytes();
+      restartWanted = !tableFits;
+      tableFits = true;
+    }
     if (restartWanted || !(intake.numbersOutliveFlush() || intake.awaitsTable())) {
       if ((restartWanted || !data.applier().awaitsFreeze())
           && intake.mayEndNumbering(this::flush)) {
@@ -225,6 +234,22 @@ public final class Leader implements Role {
   public void restartTable() {
     restartWanted = true;
     flush();
+  }
+
+  /** If it does not fit, the next flush also starts the table again. */
+  public void setTableFits(boolean fits) {
+    tableFits = fits;
+  }
+
+  /** The same as {@link #restartTable}, for one that does not fit and cannot await its flush. */
+  public void giveUpTable() {
+    lostTableBytes = tableBytes();
+    restartTable();
+  }
+
+  /** What its table would take if the node had room. */
+  public long wantedTableBytes() {
+    return Math.max(tableBytes(), lostTableBytes);
   }
 
   /** Whether a table that it was told to {@linkplain #restartTable restart} is still in use. */

@@ -135,9 +135,14 @@ public final class MemoryBudget {
     tableBytes += bytes;
   }
 
-  /** Above this, followers drop their tables, and then the leaders' largest start again. */
+  /** Above this, followers drop their tables, and then some leaders' end with their buffers. */
   public long tableLimit() {
     return tableLimitOf(limit);
+  }
+
+  /** Keys that buffers answer for may pass that limit up to here, where a table can still load. */
+  public long tableCeiling() {
+    return limit * 15 / 16;
   }
 
   private static long tableLimitOf(long limit) {

@@ -70,6 +70,7 @@ public sealed interface ControlMessage {
    * @param hotKey the partition key that most of its writes have; empty if there is none
    * @param memoryBytes the largest that its buffer has been lately
    * @param steadyBytesPerSecond the rate that it has kept up without a break for over 10 s
+   * @param readsPerSecond see {@link NodeStatus.Storage#readsPerSecond}
    */
   record RegionLoad(
       int region,
@@ -78,7 +79,8 @@ public sealed interface ControlMessage {
       long fileBytes,
       String hotKey,
       long memoryBytes,
-      long steadyBytesPerSecond) {}
+      long steadyBytesPerSecond,
+      long readsPerSecond) {}
 
   /**
    * An operator's request, repeated until it is answered. The id is random.

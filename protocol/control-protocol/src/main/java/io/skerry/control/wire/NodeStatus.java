@@ -30,6 +30,12 @@ public sealed interface NodeStatus {
    * @param spilledBytes the files that wait for the object store on its disk
    * @param furthestBehind if there are such files, the region that has the most to upload, or -1
    * @param secondsLeft see {@link #secondsLeft}
+   * @param readsPerSecond what reads cost it, as the bytes of writes that would cost as much
+   * @param tableBytes what the tables of series of the regions it leads take, or would if they fit
+   * @param tableLimit the room for those; 0 from 0.8.0
+   * @param emptyRegions how many of the regions it leads hold nothing
+   * @param unlabelledLead by how many of its regions' latest sampled rows those with no partition
+   *     label outnumber the others
    */
   @Tag(2)
   record Storage(
@@ -47,10 +53,15 @@ public sealed interface NodeStatus {
       List<Integer> slowedRegions,
       long spilledBytes,
       int furthestBehind,
-      long secondsLeft)
+      long secondsLeft,
+      long readsPerSecond,
+      long tableBytes,
+      long tableLimit,
+      int emptyRegions,
+      int unlabelledLead)
       implements NodeStatus {
     public static final Storage NOTHING =
-        new Storage(0, 0, 0, 0, false, false, 0, 0, "", "", 0, List.of(), 0, -1, 0);
+        new Storage(0, 0, 0, 0, false, false, 0, 0, "", "", 0, List.of(), 0, -1, 0, 0, 0, 0, 0, 0);
   }
 
   /**

@@ -26,6 +26,7 @@ public sealed interface RegionOrder extends Fact {
    * @param held whether only to log writes, since replaying or reading the region may end the node
    * @param bytesPerSecond the region's smoothed write rate so far, or 0 if it is not known
    * @param memoryBytes likewise, the largest that its buffer has been lately
+   * @param readsPerSecond likewise, see {@link NodeStatus.Storage#readsPerSecond}
    */
   @Tag(1)
   record Lead(
@@ -34,14 +35,15 @@ public sealed interface RegionOrder extends Fact {
       Optional<Address> from,
       boolean held,
       long bytesPerSecond,
-      long memoryBytes)
+      long memoryBytes,
+      long readsPerSecond)
       implements RegionOrder {
     public Lead(int region, long epoch, Optional<Address> from) {
       this(region, epoch, from, false);
     }
 
     public Lead(int region, long epoch, Optional<Address> from, boolean held) {
-      this(region, epoch, from, held, 0, 0);
+      this(region, epoch, from, held, 0, 0, 0);
     }
   }
 
