@@ -26,6 +26,9 @@ final class MemoryPlan {
    */
   private static final int AMPLE_ONE_IN = 4;
 
+  /** A node under this share, such as a new one, is given its part of the regions all the same. */
+  private static final double BARE = 0.5;
+
   private final Map<Member, Double> shares = new LinkedHashMap<>();
   private final double sharePerByte;
 
@@ -52,7 +55,10 @@ final class MemoryPlan {
   List<Member> crowded() {
     List<Member> nodes = new ArrayList<>(shares.keySet());
     nodes.removeIf(node -> share(node) <= CROWDED);
-    nodes.removeIf(node -> AMPLE_ONE_IN * node.storage.memoryBytes() <= node.storage.bufferLimit());
+    if (shares.values().stream().allMatch(share -> share > BARE)) {
+      nodes.removeIf(
+          node -> AMPLE_ONE_IN * node.storage.memoryBytes() <= node.storage.bufferLimit());
+    }
     nodes.sort(Comparator.<Member>comparingDouble(this::share).reversed());
     return nodes;
   }
