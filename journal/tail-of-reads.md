@@ -22,6 +22,13 @@ A board may take twice as long as a rule, and has four panels. So it gets the la
 Beside a busy thread on every core the board still takes three to four times as long. That is what nice 10 is for. When two slices of the day shared the four cores, a scan of 25 points spent 224 ms in one slice, and boards of the fleet took 4 s.
 So **on a full machine no scheduling among scans meets the aims.** Only a cheaper day does.
 
+## A region that moves while its scan is queued
+
+On the national day, 72% of the fleet's reads ended with a region that had moved. A queued scan holds no snapshot, so it learns of the move only at its turn, and the retry then joined the new leader's queue at the back. One such rule waited 32 s there.
+A sender's retries now take turns with its other scans. With 300 reads queued on a simulated node and one move, a third of them had ended after 0.44 s in place of 1.11, and all after 1.42 s either way.
+
+Ordering the queue by each read's age would be exact, but needs a new field and clocks that agree.
+
 ## A silent GET
 
 It is now repeated after a second. With one such GET after a move, a panel took 1.1 s in place of 12.2.

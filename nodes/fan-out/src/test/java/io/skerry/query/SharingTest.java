@@ -99,6 +99,24 @@ class SharingTest {
   }
 
   @Test
+  void aRegionThatMovedWhileItsScanWasQueuedDoesNotQueueFromTheBackAgain() {
+    var test = new ReadWorld(1);
+    test.onOpen = (_, guard) -> guard.admitKeys(10_000);
+    List<Asked> storm = storm(test, 300);
+    test.world.await(
+        "all are queued",
+        Duration.ofSeconds(10),
+        () -> test.leader(0).metrics().sum("skerry_storage_scans_total") >= 300);
+    test.move(0, test.leader(1), Duration.ZERO);
+    long movedNanos = test.world.nowNanos();
+
+    test.world.await("a third", Duration.ofMinutes(1), () -> finished(storm) >= 100);
+    long thirdNanos = test.world.nowNanos() - movedNanos;
+    storm.forEach(asked -> assertThat(asked.await(test)).isEqualTo(FLEET_SUM));
+    assertThat(thirdNanos).isLessThan((test.world.nowNanos() - movedNanos) / 2);
+  }
+
+  @Test
   void aCostlyExpressionMakesAScanLongThoughItSelectsNothing() {
     var test = new ReadWorld(1);
     String costly = "sum(m{id=~\"" + ".*".repeat(500) + "[xy]\"})";

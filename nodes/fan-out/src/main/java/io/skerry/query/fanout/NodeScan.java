@@ -92,7 +92,7 @@ final class NodeScan {
             regions,
             read.request.fromFollowers(),
             read.request.task(),
-            Optional.of(read.request.client()),
+            Optional.of(read.clientOfNextScan()),
             Optional.of(read.indexOf(regions)),
             read.request.cached(),
             read.request.sought(),

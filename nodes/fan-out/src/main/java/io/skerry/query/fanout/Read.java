@@ -7,6 +7,7 @@ import io.skerry.control.timing.Phases;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.ReadSettings;
+import io.skerry.query.protocol.ReadClient;
 import io.skerry.query.protocol.ReadCost;
 import io.skerry.query.protocol.ReadIndex;
 import io.skerry.query.protocol.ReadMessage;
@@ -151,6 +152,10 @@ public final class Read {
 
   List<SummaryUpdate.Position> copiesBehind(int[] regions) {
     return reader.summaries.behind(regions, request.sought(), round);
+  }
+
+  ReadClient clientOfNextScan() {
+    return troubles.isEmpty() ? request.client() : request.client().forRetries();
   }
 
   ReadIndex indexOf(int[] regions) {

@@ -15,6 +15,11 @@ public record ReadClient(Rank rank, String token, int sender) {
     return new ReadClient(rank, token, ~sender);
   }
 
+  /** Likewise for regions that are asked for again, whose reads have queued once already. */
+  public ReadClient forRetries() {
+    return new ReadClient(rank, token, sender ^ (1 << 30));
+  }
+
   /** The most urgent first. */
   public enum Rank {
     HIGH,
