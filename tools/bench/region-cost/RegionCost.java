@@ -26,6 +26,7 @@ import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Schema;
 import io.skerry.rows.Spellings;
 import io.skerry.rows.Values;
+import io.skerry.runtime.store.LocalDisk;
 import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -33,6 +34,8 @@ import io.skerry.series.SeriesSnapshot;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -41,11 +44,12 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * What a storage node's regions cost on one thread: loading the day's rows, replaying them after
  * moves, flushing them, and the day's reads. It prints a digest of all answers, which is the same
- * for every build that is right.
+ * for every build that is right. The threads that read the disk cache are not counted.
  *
  * <pre>
  * javac -cp edge/cli/target/skerry.jar -d OUT tools/bench/region-cost/RegionCost.java
@@ -71,7 +75,7 @@ public final class RegionCost {
     false, true, true, false, false, true, true, false, false, false
   };
   private static final int TICK_MILLIS = 200;
-  private static final int FLUSH_TICKS = 1000;
+  private static final int FIRST_READ_TICK = 500;
   private static final int WARM_TICKS = 1500;
   private static final int TICKS = 2500;
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -81,9 +85,19 @@ public final class RegionCost {
 
   private static final IntUnaryOperator SAME = IntUnaryOperator.identity();
 
-  /** A region has so many sites of each of the three kinds. Its meters have four times as many. */
+  /**
+   * A region has so many sites of each of the three kinds. Its meters have four times as many. The
+   * cache of files is these regions' share of a node's.
+   */
   private record Shape(
-      int regions, int sites, int intervalMillis, int readers, int moveSeconds, int regionsInAll) {}
+      int regions,
+      int sites,
+      int intervalMillis,
+      int readers,
+      int moveSeconds,
+      int regionsInAll,
+      int flushTicks,
+      int cacheMib) {}
 
   private record Read(
       String kind,
@@ -120,11 +134,16 @@ public final class RegionCost {
   private long fileBytes;
   private long flushedPoints;
 
-  private RegionCost(Shape shape, long seed) {
+  private RegionCost(Shape shape, long seed, Path disk) throws IOException {
     this.shape = shape;
     random = new SplittableRandom(seed);
-    var settings = LsmSettings.defaults().withMemoryCacheBytes(1L << 30).withDiskCacheBytes(0);
-    store = new FileStore(inHeap(), new NoDisk(), Metrics.NONE, settings, () -> 0, () -> nowMillis);
+    var settings =
+        LsmSettings.defaults()
+            .withMemoryCacheBytes((long) shape.cacheMib << 20)
+            .withDiskCacheBytes(1L << 30);
+    store =
+        new FileStore(
+            inHeap(), new LocalDisk(disk), Metrics.NONE, settings, () -> 0, () -> nowMillis);
     for (int number = 0; number < shape.regions; number++) {
       regions.add(new Region(number));
     }
@@ -133,12 +152,20 @@ public final class RegionCost {
   public static void main(String[] arguments) throws IOException {
     Shape shape =
         switch (arguments[0]) {
-          case "twelve" -> new Shape(40, 21, 3000, 1, 96, 960);
-          case "full" -> new Shape(400, 2, 3000, 1, 1200, 12_000);
-          case "national" -> new Shape(10, 111, 8000, 4, 96, 960);
+          case "twelve" -> new Shape(40, 21, 3000, 1, 96, 960, 1000, 128);
+          case "full" -> new Shape(400, 2, 3000, 1, 1200, 12_000, 1000, 1024);
+          case "national" -> new Shape(10, 111, 8000, 4, 96, 960, 375, 32);
           default -> throw new IllegalArgumentException("no such shape");
         };
-    new RegionCost(shape, arguments.length > 1 ? Long.parseLong(arguments[1]) : 1).run();
+    Path disk = Files.createTempDirectory("region-cost");
+    try {
+      new RegionCost(shape, arguments.length > 1 ? Long.parseLong(arguments[1]) : 1, disk).run();
+    } finally {
+      try (Stream<Path> cached = Files.list(disk)) {
+        cached.forEach(file -> file.toFile().delete());
+      }
+      Files.delete(disk);
+    }
   }
 
   private static ObjectStore inHeap() {
@@ -169,7 +196,7 @@ public final class RegionCost {
       nowMillis += TICK_MILLIS;
       for (Read read : reads()) {
         double due = read.perPeriod * shape.readers * TICK_MILLIS / 15_000;
-        for (due -= random.nextDouble(); due > 0 && tick > FLUSH_TICKS / 2; due--) {
+        for (due -= random.nextDouble(); due > 0 && tick > FIRST_READ_TICK; due--) {
           if (read.kind.startsWith("a site")) {
             readSite(read);
           } else if (read.kind.contains("latest")) {
@@ -369,7 +396,7 @@ public final class RegionCost {
         unflushed.add(written);
         unflushedRows += rows;
       }
-      if ((tick + number * FLUSH_TICKS / shape.regions) % FLUSH_TICKS == FLUSH_TICKS - 1) {
+      if ((tick + number * shape.flushTicks / shape.regions + 1) % shape.flushTicks == 0) {
         flush();
       } else if (random.nextInt(shape.moveSeconds * 1000 / TICK_MILLIS) == 0) {
         move();

@@ -29,7 +29,7 @@ public final class NumberedTexts {
   private volatile long[] entries = {};
 
   /** Open addressing: a hash's low byte above the number plus one, or zero when free. */
-  private int[] slots = new int[4];
+  private volatile int[] slots = new int[4];
 
   private volatile int count;
   private int checksum;
@@ -199,10 +199,7 @@ public final class NumberedTexts {
     return hasher.shortHash(text);
   }
 
-  /**
-   * For any thread: a text's number, or -1. It may miss a text while the table is growing, but
-   * never gives a wrong number.
-   */
+  /** For any thread: a text's number, or -1. */
   public int tryFind(Slice text) {
     return find(hasher.shortHash(text), text);
   }
@@ -243,26 +240,27 @@ public final class NumberedTexts {
     if (4L * (count + 1) > 3L * slots.length) {
       refile(slots.length + slots.length / 2);
     }
-    file(count);
+    file(count, slots);
     int number = count;
     count = number + 1;
     return number;
   }
 
   private void refile(int slotCount) {
-    slots = new int[slotCount];
+    int[] more = new int[slotCount];
     for (int number = 0; number < count; number++) {
-      file(number);
+      file(number, more);
     }
+    slots = more;
   }
 
-  private void file(int number) {
+  private void file(int number, int[] into) {
     int hash = (int) (entries[number] >>> Integer.SIZE);
-    int at = home(hash, slots);
-    while (slots[at] != 0) {
-      at = next(at, slots);
+    int at = home(hash, into);
+    while (into[at] != 0) {
+      at = next(at, into);
     }
-    slots[at] = hash << NUMBER_BITS | (number + 1);
+    into[at] = hash << NUMBER_BITS | (number + 1);
   }
 
   private static int home(int hash, int[] slots) {

@@ -63,7 +63,7 @@ final class OpenVolumes {
       try (ScanScope scope = new ScanScope(guard)) {
         var filter =
             new BloomFilter(files.walk(volume.object(), true, Selection.of(), scope), scope);
-        memory.addTo(filters, volume.name(), filter, filter.heapBytes());
+        memory.addTo(filters, volume.name(), filter, filter.heapBytes(), MemoryCache.Worth.LOW);
       }
     }
     return files.walk(volume.object(), small, selection, guard);

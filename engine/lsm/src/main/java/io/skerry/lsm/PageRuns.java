@@ -6,6 +6,7 @@ import io.skerry.lsm.cache.CachedObjects;
 import io.skerry.lsm.file.FileIndex;
 import io.skerry.series.ScanGuard;
 import java.util.BitSet;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,7 @@ final class PageRuns {
   /**
    * For pages that are sure to be read. Waking the disk's thread costs more than a smaller read.
    */
-  private static final int EXPECTED_RUN_BYTES = 448 << 10;
+  static final int EXPECTED_RUN_BYTES = 448 << 10;
 
   /** Fewer in a row are left to the memory cache. */
   private static final int EXPECTED_PAGES_MIN = 4;
@@ -28,7 +29,12 @@ final class PageRuns {
   /** A scan that passes over fewer pages still goes in order. */
   private static final int STRIDE_MAX = 3;
 
-  private record Run(int firstPage, int endPage, Slice bytes) {}
+  private record Run(int firstPage, int endPage, Slice bytes) {
+    Slice page(FileIndex index, int number) {
+      return bytes.slice(
+          index.pageOffset(number) - index.pageOffset(firstPage), index.pageLength(number));
+    }
+  }
 
   private final CachedObjects objects;
   private final String file;
@@ -61,7 +67,7 @@ final class PageRuns {
     if (held == null || number < held.firstPage || number >= held.endPage) {
       held = index.holdsSmallChunks(number) ? startRun(number) : null;
     }
-    return held == null ? null : pageOf(held, number);
+    return held == null ? null : held.page(index, number);
   }
 
   private @Nullable Run startRun(int first) {
@@ -80,20 +86,12 @@ final class PageRuns {
   }
 
   private @Nullable Run read(int first, int bytesMax) {
-    int start = index.pageOffset(first);
     int end = endOfRun(first, bytesMax);
     if (end - first < 2) {
       return null;
     }
     guard.check();
-    Run read =
-        objects
-            .readLocally(
-                file,
-                start,
-                index.pageOffset(end) - start,
-                bytes -> checked(new Run(first, end, bytes)))
-            .orElse(null);
+    Run read = readLocally(objects, file, index, first, end);
     if (read != null) {
       int before = run == null ? 0 : heldBytes;
       if (bytesMax > before) {
@@ -120,16 +118,36 @@ final class PageRuns {
     return objects.isLocal(file, index.pageOffset(first), index.pageOffset(end)) ? end : first;
   }
 
-  /** Throws {@link MalformedException} for a damaged copy, which the cache then drops. */
-  private Run checked(Run read) {
-    for (int number = read.firstPage; number < read.endPage; number++) {
-      index.checkPage(number, pageOf(read, number));
+  /** Hands on some checked pages, if the disk has them all. They share an array. */
+  static void readLocally(
+      CachedObjects objects,
+      String file,
+      FileIndex index,
+      int first,
+      int end,
+      ObjIntConsumer<Slice> pages) {
+    Run read = readLocally(objects, file, index, first, end);
+    for (int number = first; read != null && number < end; number++) {
+      pages.accept(read.page(index, number), number);
     }
-    return read;
   }
 
-  private Slice pageOf(Run held, int number) {
-    return held.bytes.slice(
-        index.pageOffset(number) - index.pageOffset(held.firstPage), index.pageLength(number));
+  /** The cache drops a copy whose check throws {@link MalformedException}. */
+  private static @Nullable Run readLocally(
+      CachedObjects objects, String file, FileIndex index, int first, int end) {
+    int start = index.pageOffset(first);
+    return objects
+        .readLocally(
+            file,
+            start,
+            index.pageOffset(end) - start,
+            bytes -> {
+              var read = new Run(first, end, bytes);
+              for (int number = first; number < end; number++) {
+                index.checkPage(number, read.page(index, number));
+              }
+              return read;
+            })
+        .orElse(null);
   }
 }

@@ -81,7 +81,8 @@ final class RecentReadsTest {
 
   private record Moment(SeriesSnapshot view, Model model, long millis) {}
 
-  private final FileStore store = new Fixtures().start(LsmSettings.defaults());
+  private final Fixtures fixtures = new Fixtures();
+  private FileStore store = fixtures.start(LsmSettings.defaults());
   private final List<FileInfo> files = new ArrayList<>();
   private final List<BufferSnapshot> frozen = new ArrayList<>();
   private SeriesTable table = new SeriesTable(1, new Digests(0));
@@ -98,6 +99,10 @@ final class RecentReadsTest {
   void everySnapshotShowsItsOwnWrites(long seed) throws IOException {
     Random random = new Random(seed * 0x9e3779b97f4a7c15L);
     int devices = List.of(3, 40, 120).get(random.nextInt(3));
+    if (seed % 4 == 1) {
+      // Lists are then evicted between their uses.
+      store = fixtures.start(LsmSettings.defaults().withMemoryCacheBytes(48 << 10));
+    }
     // Each of these sends some reads the ordinary way.
     boolean isAwkward = seed % 3 == 0;
     Model model = new Model();

@@ -3,6 +3,7 @@ package io.skerry.lsm.buffer;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.scan.MetricPart;
+import io.skerry.lsm.scan.PartOutline;
 import io.skerry.lsm.scan.RecentFloats;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -50,9 +51,9 @@ final class GroupPart implements MetricPart {
   private int touched;
 
   /** See {@link io.skerry.lsm.scan.Source#partsOf}. */
-  static @Nullable List<MetricPart> allOf(
+  static @Nullable List<PartOutline> allOf(
       BufferContents contents, Slice metric, Selection range, ScanGuard guard) {
-    List<MetricPart> parts = new ArrayList<>();
+    List<PartOutline> parts = new ArrayList<>();
     long bytes = 0;
     boolean isLatest = range.need() == Selection.Need.LATEST_NUMBER;
     for (int number = 0; number < contents.groupCount; number++) {

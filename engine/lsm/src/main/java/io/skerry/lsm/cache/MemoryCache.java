@@ -17,11 +17,37 @@ public final class MemoryCache {
   /** A slot's own object and its place in the queue. */
   private static final int SLOT_BYTES = 48;
 
+  /** Values of low worth keep this fraction of the room, however many others there are. */
+  private static final int LOW_SHARE_DIVISOR = 8;
+
+  /**
+   * What it costs to get a value again. Pages of files are many and cheap. They must not push out
+   * the lists that are made of them, whose making reads yet more pages.
+   */
+  public enum Worth {
+    LOW(1),
+    MIDDLE(2),
+    HIGH(8);
+
+    /** How often a value is passed over after a use. */
+    private final byte chances;
+
+    Worth(int chances) {
+      this.chances = (byte) chances;
+    }
+  }
+
+  /** Values in the order in which they are looked at for eviction. */
+  private static final class Ring {
+    final ArrayDeque<Slot<?>> queue = new ArrayDeque<>();
+    long bytes;
+    int released;
+  }
+
   private final long capacityBytes;
   private final Metrics.Gauge gauge;
-  private final ArrayDeque<Slot<?>> queue = new ArrayDeque<>();
-  private long usedBytes;
-  private int releasedInQueue;
+  private final Ring low = new Ring();
+  private final Ring others = new Ring();
 
   public MemoryCache(long capacityBytes, Metrics.Gauge gauge) {
     this.capacityBytes = capacityBytes;
@@ -33,14 +59,17 @@ public final class MemoryCache {
     private volatile @Nullable T value;
     private final long bytes;
     private final Runnable onDrop;
+    private final byte chancesMax;
 
-    /** Set without the lock: a lost update only costs the value its second chance. */
-    private boolean used;
+    /** Set without the lock: a lost update only costs the value its chances. */
+    private byte chances;
 
-    private Slot(T value, long bytes, Runnable onDrop) {
+    private Slot(T value, long bytes, Worth worth, Runnable onDrop) {
       this.onDrop = onDrop;
       this.value = value;
       this.bytes = bytes;
+      chancesMax = worth.chances;
+      chances = (byte) (chancesMax - 1);
     }
 
     public boolean isEmpty() {
@@ -48,42 +77,57 @@ public final class MemoryCache {
     }
 
     public @Nullable T get() {
-      if (!used) {
-        used = true;
+      if (chances != chancesMax) {
+        chances = chancesMax;
       }
+      return value;
+    }
+
+    /** The same, but it does not count as a use. */
+    public @Nullable T peek() {
       return value;
     }
   }
 
+  public long capacityBytes() {
+    return capacityBytes;
+  }
+
   /** Caches a value, unless it alone is too large. {@code onDrop} runs when a cached value goes. */
-  public synchronized <T> Slot<T> add(T value, long bytes, Runnable onDrop) {
-    Slot<T> slot = new Slot<>(value, bytes + SLOT_BYTES, onDrop);
+  public synchronized <T> Slot<T> add(T value, long bytes, Worth worth, Runnable onDrop) {
+    Slot<T> slot = new Slot<>(value, bytes + SLOT_BYTES, worth, onDrop);
     if (slot.bytes > capacityBytes) {
       slot.value = null;
       return slot;
     }
-    usedBytes += slot.bytes;
-    for (int chances = queue.size(); usedBytes > capacityBytes; chances--) {
-      Slot<?> oldest = queue.removeFirst();
+    Ring ring = ringOf(slot);
+    ring.bytes += slot.bytes;
+    long passes = (long) Worth.HIGH.chances * (low.queue.size() + others.queue.size());
+    for (; low.bytes + others.bytes > capacityBytes; passes--) {
+      boolean lowGivesWay =
+          others.queue.isEmpty()
+              || (!low.queue.isEmpty() && low.bytes > capacityBytes / LOW_SHARE_DIVISOR);
+      Ring giving = lowGivesWay ? low : others;
+      Slot<?> oldest = giving.queue.removeFirst();
       if (oldest.value == null) {
-        releasedInQueue--;
-      } else if (oldest.used && chances > 0) {
-        oldest.used = false;
-        queue.addLast(oldest);
+        giving.released--;
+      } else if (oldest.chances > 0 && passes > 0) {
+        oldest.chances--;
+        giving.queue.addLast(oldest);
       } else {
         drop(oldest);
       }
     }
-    queue.addLast(slot);
-    gauge.set((double) usedBytes);
+    ring.queue.addLast(slot);
+    gauge.set((double) (low.bytes + others.bytes));
     return slot;
   }
 
   /** Caches a value in a concurrent map, whose entry goes when the value does. */
-  public <K, T> void addTo(Map<K, Slot<T>> slots, K key, T value, long bytes) {
+  public <K, T> void addTo(Map<K, Slot<T>> slots, K key, T value, long bytes, Worth worth) {
     Runnable dropEntry =
         () -> slots.computeIfPresent(key, (_, slot) -> slot.isEmpty() ? null : slot);
-    Slot<T> replaced = slots.put(key, add(value, bytes, dropEntry));
+    Slot<T> replaced = slots.put(key, add(value, bytes, worth, dropEntry));
     if (replaced != null) {
       release(replaced);
     }
@@ -94,17 +138,22 @@ public final class MemoryCache {
   public synchronized void release(Slot<?> slot) {
     if (slot.value != null) {
       drop(slot);
-      gauge.set((double) usedBytes);
-      if (2 * ++releasedInQueue > queue.size()) {
-        queue.removeIf(queued -> queued.value == null);
-        releasedInQueue = 0;
+      gauge.set((double) (low.bytes + others.bytes));
+      Ring ring = ringOf(slot);
+      if (2 * ++ring.released > ring.queue.size()) {
+        ring.queue.removeIf(queued -> queued.value == null);
+        ring.released = 0;
       }
     }
   }
 
+  private Ring ringOf(Slot<?> slot) {
+    return slot.chancesMax == Worth.LOW.chances ? low : others;
+  }
+
   private void drop(Slot<?> slot) {
     slot.value = null;
-    usedBytes -= slot.bytes;
+    ringOf(slot).bytes -= slot.bytes;
     slot.onDrop.run();
   }
 }

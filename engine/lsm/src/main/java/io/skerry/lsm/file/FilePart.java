@@ -2,17 +2,18 @@ package io.skerry.lsm.file;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
-import io.skerry.lsm.scan.KeyChoice;
 import io.skerry.lsm.scan.MetricPart;
 import io.skerry.lsm.scan.RecentFloats;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
-import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One metric of a file, by its {@link MetricSeries}. It mostly needs none of the file's pages. */
-public final class FilePart implements MetricPart {
+final class FilePart implements MetricPart {
+  /** A reader of so many chunks is taken to need most of the metric's pages. */
+  private static final int CHUNKS_BEFORE_RUN = 64;
+
   private final MetricSeries series;
   private final Slice metric;
   private final long minNanos;
@@ -26,23 +27,9 @@ public final class FilePart implements MetricPart {
   /** Made for the first read of floats. */
   private @Nullable Column decoded;
 
-  /** See {@link io.skerry.lsm.scan.Source#partsOf}. */
-  public static @Nullable List<MetricPart> of(
-      MetricSeries series,
-      Slice metric,
-      Selection range,
-      KeyChoice keys,
-      Supplier<FileScan.Opened> opener,
-      ScanGuard guard) {
-    if (!series.isListedIn(keys.table())) {
-      return null;
-    }
-    return series.count == 0
-        ? List.of()
-        : List.of(new FilePart(series, metric, range, opener, guard));
-  }
+  private int chunksRead;
 
-  private FilePart(
+  FilePart(
       MetricSeries series,
       Slice metric,
       Selection range,
@@ -156,6 +143,9 @@ public final class FilePart implements MetricPart {
     }
     long chunk = series.chunks[entry];
     Readers open = readers();
+    if (++chunksRead == CHUNKS_BEFORE_RUN) {
+      MetricSeries.willRead(open.file, open.blocks());
+    }
     if (chunk >= 0) {
       FileScan.readChunk(open.chunks, chunk, fromNanos, maxNanos, Integer.MAX_VALUE, into);
       return;
@@ -191,11 +181,15 @@ public final class FilePart implements MetricPart {
       chunks = new ChunkReader(file.index(), file.pages(), guard);
     }
 
-    ChunkCursor seek(int key, long nanos) {
+    Blocks blocks() {
       if (blocks == null) {
         blocks = MetricSeries.blocksOf(file, metric);
       }
-      ChunkCursor cursor = chunks.cursor(blocks);
+      return blocks;
+    }
+
+    ChunkCursor seek(int key, long nanos) {
+      ChunkCursor cursor = chunks.cursor(blocks());
       cursor.seek(key, nanos);
       return cursor;
     }

@@ -69,7 +69,14 @@ public final class FileScan implements SourceScan {
       PageSource pages,
       boolean loaded,
       Function<KeyTable, int @Nullable []> tableNumbers,
-      MetricExtent.Cache extents) {}
+      MetricExtent.Cache extents) {
+    /** Says that most of the bytes between two offsets are about to be read. */
+    void willRead(int from, int to) {
+      if (from < to) {
+        pages.willRead(index.pageAt(from), index.pageAt(to - 1L) + 1);
+      }
+    }
+  }
 
   private final Supplier<Opened> opener;
   private final ScanGuard guard;

@@ -5,6 +5,8 @@ import io.skerry.lsm.scan.KeyTable;
 
 /** Finds a file's keys in a region's table. Scans share what they have found. */
 final class TableNumbers {
+  private static final int UNKNOWN_BEFORE_RUN = 64;
+
   private TableNumbers() {}
 
   /**
@@ -16,9 +18,14 @@ final class TableNumbers {
     if (known == null) {
       return false;
     }
+    int unknown = 0;
     for (int at = 0; at < count; at++) {
       int found = known[numbers[at]] - 1;
       if (found < 0) {
+        if (++unknown == UNKNOWN_BEFORE_RUN) {
+          int[] blocks = file.index().keys().keys().offsets();
+          file.willRead(blocks[0], blocks[blocks.length - 1] + 1);
+        }
         StringCursor key = keys.key(numbers[at]);
         found = table.texts().tryFind(new Slice(key.bytes(), 0, key.length()));
         known[numbers[at]] = found + 1;

@@ -2,7 +2,7 @@ package io.skerry.lsm.migration;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.scan.KeyChoice;
-import io.skerry.lsm.scan.MetricPart;
+import io.skerry.lsm.scan.PartOutline;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.series.LabelSink;
@@ -32,7 +32,7 @@ public record OrderedSource(Source source) implements Source {
   }
 
   @Override
-  public @Nullable List<MetricPart> partsOf(
+  public @Nullable List<PartOutline> partsOf(
       Slice metric, Selection range, KeyChoice keys, ScanGuard guard) {
     return source.partsOf(metric, range, keys, guard);
   }

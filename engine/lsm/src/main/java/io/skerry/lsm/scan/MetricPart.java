@@ -4,19 +4,16 @@ import io.skerry.lsm.coding.Column;
 
 /**
  * Some series of one metric in one source, within a scan's range of time. Its <em>entries</em> are
- * numbered from 0, and each has another key of the region's table. For one reader.
+ * numbered from 0, and each has another of its {@link #keys}. For one reader.
  */
-public interface MetricPart {
+public interface MetricPart extends PartOutline {
   /** Stands for the time of a point that there is not. No scan's range has it. */
   long NO_POINT = Long.MIN_VALUE;
 
-  int count();
-
-  /** The table's number for each entry's key. It may be too long. */
-  int[] keys();
-
-  /** No point is later. */
-  long maxNanos();
+  @Override
+  default MetricPart forOpenKeys(long[] closed, boolean isWide) {
+    return this;
+  }
 
   /** Appends to a column each listed entry's latest point, or {@link #NO_POINT}. */
   void readLatest(int[] entries, int count, Column into);

@@ -21,7 +21,7 @@ public interface Source {
    * All its series of a metric, to be read in a selection's range whatever its matchers. Null if it
    * cannot give them so, as when the table lacks a key. Blocks.
    */
-  default @Nullable List<MetricPart> partsOf(
+  default @Nullable List<PartOutline> partsOf(
       Slice metric, Selection range, KeyChoice keys, ScanGuard guard) {
     return null;
   }

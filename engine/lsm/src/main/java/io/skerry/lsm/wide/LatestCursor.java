@@ -4,6 +4,7 @@ import static io.skerry.lsm.scan.MetricPart.NO_POINT;
 
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.scan.MetricPart;
+import io.skerry.lsm.scan.PartOutline;
 import io.skerry.lsm.scan.Voids;
 import io.skerry.rows.Values;
 import io.skerry.series.Floats;
@@ -27,15 +28,19 @@ final class LatestCursor extends WideCursor {
     this.latest = latest;
   }
 
-  /** Null if a point may hide the number, or two streams of a buffer tie. */
+  /** Null if a point may hide the number, two streams of a buffer tie, or a file is not listed. */
   static @Nullable LatestCursor open(WideScan scan) {
     var places = new Places(scan);
     var latest = new Column(false);
     latest.extend(places.keys().length);
     latest.truncate(0);
     for (int source = 0; source < scan.sources.size(); source++) {
-      List<MetricPart> parts = scan.sources.get(source);
-      for (MetricPart part : parts) {
+      List<PartOutline> parts = scan.sources.get(source);
+      for (PartOutline outline : parts) {
+        MetricPart part = places.partOf(outline);
+        if (part == null) {
+          return null;
+        }
         int listed = places.list(part);
         int first = latest.size();
         if (listed > 0) {

@@ -4,11 +4,13 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.scan.LabelMemo;
 import io.skerry.lsm.scan.MetricPart;
+import io.skerry.lsm.scan.PartOutline;
 import io.skerry.series.Matcher;
 import io.skerry.series.Reservation;
 import io.skerry.series.Selection;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +68,24 @@ final class Places {
             : null;
   }
 
+  /** None yet, for the keys that were open in others and had either no place or one of these. */
+  Places(Places earlier, BitSet undone) {
+    scan = earlier.scan;
+    scan.guard.reserve(2L * Long.BYTES * earlier.closed.length);
+    closed = earlier.closed.clone();
+    placed = new long[closed.length];
+    for (int place = undone.nextClearBit(0);
+        place < earlier.count;
+        place = undone.nextClearBit(place + 1)) {
+      close(earlier.keys[place]);
+    }
+    memory = new Reservation(scan.guard);
+    keys = new int[undone.cardinality() + 16];
+    memory.growTo((long) HEAP_PER_SERIES * keys.length);
+    testsKeys = earlier.testsKeys;
+    verdicts = earlier.verdicts;
+  }
+
   private static List<byte[]> namesIn(Selection selection) {
     List<byte[]> names = new ArrayList<>();
     for (Matcher matcher : selection.matchers()) {
@@ -87,6 +107,15 @@ final class Places {
 
   int[] entries() {
     return entries;
+  }
+
+  /** The part that has an outline's open keys. Null if a read of few keys finds none cached. */
+  @Nullable MetricPart partOf(PartOutline outline) {
+    MetricPart part = outline.forOpenKeys(closed, !scan.isNarrow);
+    if (part == null) {
+      scan.obstacle = Outcome.UNLISTED_FOR_FEW;
+    }
+    return part;
   }
 
   /** Lists in {@link #entries} those of a part's that are selected and open, and counts them. */

@@ -2,89 +2,146 @@ package io.skerry.lsm.wide;
 
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.scan.MetricPart;
+import io.skerry.lsm.scan.PartOutline;
 import io.skerry.lsm.scan.RecentFloats;
 import io.skerry.lsm.scan.Voids;
 import io.skerry.series.Floats;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Each series' points in the range, read from its entry in each source when its turn comes. */
+/**
+ * Each series' points in the range, read from its entry in each source when its turn comes.
+ *
+ * <p>A graph of latest values looks back into older sources only for the series that have no point
+ * just before its first step. So it begins without them, and puts those series off.
+ */
 final class RangeCursor extends WideCursor {
   private static final int ENTRY_BITS = 16;
   private static final int ENTRY_MASK = (1 << ENTRY_BITS) - 1;
+  private static final Floats NO_POINTS = new Floats(new long[0], new double[0], 0);
 
-  private final MetricPart[][] parts;
-
-  /** By source and place: one more than the series' part, above its entry. Zero if it has none. */
-  private final int[][] entries;
+  /**
+   * Where the series of some places are in the newest sources.
+   *
+   * @param entries by source and place: one more than the series' part, above its entry. Zero if it
+   *     has none
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Placed(Places places, MetricPart[][] parts, int[][] entries) {}
 
   private final RecentFloats recent;
+  private final BitSet putOff = new BitSet(0);
+  private Places places;
+  private MetricPart[][] parts;
+  private int[][] entries;
 
-  private RangeCursor(WideScan scan, Places places, int[][] entries) {
-    super(scan, places);
-    parts = new MetricPart[entries.length][];
-    for (int source = 0; source < entries.length; source++) {
-      parts[source] = scan.sources.get(source).toArray(new MetricPart[0]);
-      if (entries[source].length < count) {
-        entries[source] = Arrays.copyOf(entries[source], count);
-      }
-    }
-    this.entries = entries;
+  private RangeCursor(WideScan scan, Placed placed) {
+    super(scan, placed.places);
+    places = placed.places;
+    parts = placed.parts;
+    entries = placed.entries;
     recent = new RecentFloats(scan.selection, scan.guard);
   }
 
-  /** Null if a series has two streams in a buffer, whose writes would have to be put in order. */
+  /**
+   * Null if a series has two streams in a buffer, whose writes would have to be put in order, or a
+   * file is not listed.
+   */
   static @Nullable RangeCursor open(WideScan scan) {
     if (scan.usualCount > ENTRY_MASK / 2) {
+      scan.obstacle = Outcome.MANY_SERIES;
       return null;
     }
-    var places = new Places(scan);
-    int[][] entries = new int[scan.sources.size()][];
-    for (int source = 0; source < entries.length; source++) {
-      int[] placed = place(scan.sources.get(source), places);
-      if (placed == null) {
-        return null;
+    int count = scan.sources.size();
+    while (!scan.isNarrow && count > 1 && mayWait(scan, count - 1)) {
+      count--;
+    }
+    Placed placed = place(scan, new Places(scan), count);
+    return placed == null ? null : new RangeCursor(scan, placed);
+  }
+
+  /** A source of one part cannot stop a wide read that has begun. */
+  private static boolean mayWait(WideScan scan, int source) {
+    return scan.olderNanos[source - 1] < scan.selection.firstInstantNanos()
+        && scan.sources.get(source).size() == 1;
+  }
+
+  private static @Nullable Placed place(WideScan scan, Places places, int sourceCount) {
+    var parts = new MetricPart[sourceCount][];
+    int[][] entries = new int[sourceCount][];
+    for (int source = 0; source < sourceCount; source++) {
+      List<PartOutline> outlines = scan.sources.get(source);
+      parts[source] = new MetricPart[outlines.size()];
+      int[] placed = new int[places.keys().length];
+      for (int number = 0; number < outlines.size(); number++) {
+        MetricPart part = places.partOf(outlines.get(number));
+        placed = part == null ? null : place(part, number, places, placed);
+        if (part == null || placed == null) {
+          return null;
+        }
+        parts[source][number] = part;
       }
       entries[source] = placed;
     }
-    return new RangeCursor(scan, places, entries);
+    for (int source = 0; source < sourceCount; source++) {
+      if (entries[source].length < places.count()) {
+        entries[source] = Arrays.copyOf(entries[source], places.count());
+      }
+    }
+    return new Placed(places, parts, entries);
   }
 
-  private static int @Nullable [] place(List<MetricPart> ofSource, Places places) {
-    int[] placed = new int[places.keys().length];
-    for (int part = 0; part < ofSource.size(); part++) {
-      int listed = places.list(ofSource.get(part));
-      int[] keyOfEntry = ofSource.get(part).keys();
-      int[] open = places.entries();
-      ofSource.get(part).willRead(open, listed);
-      for (int at = 0; at < listed; at++) {
-        int place = places.find(keyOfEntry[open[at]]);
-        place = place == Places.NONE ? places.add(keyOfEntry[open[at]]) : place;
-        if (place >= placed.length) {
-          placed = Arrays.copyOf(placed, places.keys().length);
-        } else if (placed[place] != 0) {
-          return null;
-        }
-        placed[place] = (part + 1) << ENTRY_BITS | open[at];
+  private static int @Nullable [] place(MetricPart part, int number, Places places, int[] soFar) {
+    int[] placed = soFar;
+    int listed = places.list(part);
+    int[] keyOfEntry = part.keys();
+    int[] open = places.entries();
+    part.willRead(open, listed);
+    for (int at = 0; at < listed; at++) {
+      int place = places.find(keyOfEntry[open[at]]);
+      place = place == Places.NONE ? places.add(keyOfEntry[open[at]]) : place;
+      if (place >= placed.length) {
+        placed = Arrays.copyOf(placed, places.keys().length);
+      } else if (placed[place] != 0) {
+        return null;
       }
+      placed[place] = (number + 1) << ENTRY_BITS | open[at];
     }
     return placed;
   }
 
   @Override
+  @Nullable Places placeMore() {
+    if (parts.length == scan.sources.size()) {
+      return null;
+    }
+    places = new Places(places, putOff);
+    Placed rest = Objects.requireNonNull(place(scan, places, scan.sources.size()));
+    parts = rest.parts;
+    entries = rest.entries;
+    return places;
+  }
+
+  @Override
   @Nullable Floats readFloats(int place) {
     recent.clear();
-    for (int source = 0; source < parts.length; source++) {
+    boolean isWhole = false;
+    for (int source = 0; source < parts.length && !isWhole; source++) {
       int entry = entries[source][place];
       if (entry != 0) {
         partOf(source, entry).readBack(entry & ENTRY_MASK, recent);
       }
-      if (recent.fromNanos() > scan.olderNanos[source]) {
-        break;
-      }
+      isWhole = recent.fromNanos() > scan.olderNanos[source];
     }
-    return recent.finish();
+    Floats floats = recent.finish();
+    if (parts.length < scan.sources.size() && (!isWhole || floats == null)) {
+      putOff.set(place);
+      return NO_POINTS;
+    }
+    return floats;
   }
 
   /** The reader needs no point before the floats' first, unless that one is no number. */

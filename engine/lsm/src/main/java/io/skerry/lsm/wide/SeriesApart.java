@@ -4,7 +4,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.scan.CommonLabels;
 import io.skerry.lsm.scan.KeysInSet;
-import io.skerry.lsm.scan.MetricPart;
+import io.skerry.lsm.scan.PartOutline;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.rows.ReplicaMarks;
@@ -74,8 +74,8 @@ final class SeriesApart {
   }
 
   private void addKeys(IntPredicate test, BitSet found) {
-    for (List<MetricPart> source : scan.sources) {
-      for (MetricPart part : source) {
+    for (List<PartOutline> source : scan.sources) {
+      for (PartOutline part : source) {
         int[] numbers = part.keys();
         for (int entry = 0, count = part.count(); entry < count; entry++) {
           if (test.test(numbers[entry])) {

@@ -17,10 +17,14 @@ import org.jspecify.annotations.Nullable;
 /** Goes through the series that a wide scan has chosen, by their {@link Places places}. */
 abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, RangeCursor {
   final WideScan scan;
-  final int count;
+  int count;
   int current = -1;
 
-  private final int[] keys;
+  private int[] keys;
+
+  /** How many places it had before these. */
+  private int passed;
+
   private final ByteWriter spelled = new ByteWriter(0);
   private final SeriesKey key = new SeriesKey();
   private int spelledPlace = -1;
@@ -48,7 +52,7 @@ abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, R
 
   @Override
   public boolean next() {
-    while (current + 1 < count) {
+    while (hasPlaceLeft()) {
       if (loadNext()) {
         return true;
       }
@@ -58,7 +62,7 @@ abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, R
 
   @Override
   public boolean next(Predicate<SeriesKey> wanted) {
-    while (current + 1 < count) {
+    while (hasPlaceLeft()) {
       if (!wanted.test(keyAt(current + 1))) {
         current++;
       } else if (loadNext()) {
@@ -66,6 +70,23 @@ abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, R
       }
     }
     return false;
+  }
+
+  private boolean hasPlaceLeft() {
+    Places more = current + 1 < count ? null : placeMore();
+    if (more != null) {
+      passed += count;
+      keys = more.keys();
+      count = more.count();
+      current = -1;
+      spelledPlace = -1;
+    }
+    return current + 1 < count;
+  }
+
+  /** Further series, which take the place of those so far. Null if there are none. */
+  @Nullable Places placeMore() {
+    return null;
   }
 
   private boolean loadNext() {
@@ -76,7 +97,7 @@ abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, R
 
   @Override
   public long batch() {
-    return current / scan.batchSeries;
+    return (passed + current) / scan.batchSeries;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.skerry.lsm.scan.CursorSequence;
 import io.skerry.lsm.scan.KeyChoice;
 import io.skerry.lsm.scan.KeyTable;
 import io.skerry.lsm.scan.MetricPart;
+import io.skerry.lsm.scan.PartOutline;
 import io.skerry.lsm.scan.Source;
 import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
@@ -53,7 +54,7 @@ public final class WideScan {
   final ScanGuard guard;
 
   /** Newest first, each with its parts. */
-  final List<List<MetricPart>> sources;
+  final List<List<PartOutline>> sources;
 
   /** For each of them, no point of an older one is later. */
   final long[] olderNanos;
@@ -75,11 +76,14 @@ public final class WideScan {
 
   final int selectedCount;
 
+  /** Why no cursor could be opened, if none could. */
+  Outcome obstacle = Outcome.UNUSUAL_POINTS;
+
   private WideScan(
       String metric,
       Selection selection,
       KeyChoice choice,
-      List<List<MetricPart>> sources,
+      List<List<PartOutline>> sources,
       ScanGuard guard) {
     this.metric = metric;
     this.selection = selection;
@@ -92,7 +96,7 @@ public final class WideScan {
     for (int source = sources.size() - 1; source >= 0; source--) {
       olderNanos[source] = latest;
       int count = 0;
-      for (MetricPart part : sources.get(source)) {
+      for (PartOutline part : sources.get(source)) {
         latest = Math.max(latest, part.maxNanos());
         count += part.count();
       }
@@ -163,7 +167,7 @@ public final class WideScan {
           selection.need() == Selection.Need.LATEST_NUMBER
               ? LatestCursor.open(scan)
               : RangeCursor.open(scan);
-      region.count(cursor == null ? Outcome.UNUSUAL_POINTS : Outcome.SERVED);
+      region.count(cursor == null ? scan.obstacle : Outcome.SERVED);
     }
     if (cursor == null) {
       scope.close();
@@ -187,9 +191,9 @@ public final class WideScan {
     // A marked key's points outside the range may bear on those within it.
     long neededNanos =
         choice.table().texts().mayHaveCopies() ? Long.MIN_VALUE : selection.minNanos();
-    List<List<MetricPart>> sources = new ArrayList<>(oldestFirst.size());
+    List<List<PartOutline>> sources = new ArrayList<>(oldestFirst.size());
     for (int source = oldestFirst.size() - 1; source >= 0; source--) {
-      List<MetricPart> parts = oldestFirst.get(source).partsOf(name, selection, choice, guard);
+      List<PartOutline> parts = oldestFirst.get(source).partsOf(name, selection, choice, guard);
       if (parts == null) {
         region.count(choice.isNarrow() ? Outcome.UNLISTED_FOR_FEW : Outcome.UNLISTED);
         return null;

@@ -161,10 +161,10 @@ public final class ReadService {
     return unprobedScans >= UNPROBED_SCANS_MAX || hasBriefRun();
   }
 
-  /** A lengthy scan has left its gateway's window, which is what the probe is for. */
+  /** The others have left their gateway's window, or would keep a probe going for long. */
   private boolean hasBriefRun() {
     for (ScanRun run : runs.reversed().values()) {
-      if (!run.isLengthy()) {
+      if (run.isBrief()) {
         return true;
       }
     }

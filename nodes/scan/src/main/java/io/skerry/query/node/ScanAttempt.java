@@ -5,6 +5,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.query.cache.CachedTask;
 import io.skerry.query.node.RegionSource.Pinned;
 import io.skerry.query.node.ScanPhases.Phase;
+import io.skerry.query.node.SliceScheduler.Kind;
 import io.skerry.query.protocol.ReadCost;
 import io.skerry.query.protocol.ReadMessage;
 import io.skerry.query.protocol.Turns;
@@ -49,11 +50,14 @@ final class ScanAttempt {
   /** A site is in one region, and a zone seldom in more on one node. */
   private static final int URGENT_REGIONS_MAX = 2;
 
+  /** Opening so many regions takes a glance's millisecond, whatever they hold. */
+  private static final int WIDE_REGIONS_MIN = 32;
+
   final ScanJob job;
   private final ScanServices services;
   private final Listener listener;
   private final ScanPhases phases;
-  private final boolean urgent;
+  private final Kind kind;
   private final int regionCount;
   private final Map<Integer, SeriesSnapshot> snapshots = new LinkedHashMap<>();
   private final List<ScanWorker> workers = new ArrayList<>();
@@ -81,7 +85,8 @@ final class ScanAttempt {
     this.services = services;
     this.job = job;
     this.listener = listener;
-    urgent = job.client.rank().isUrgent() && regions.size() <= URGENT_REGIONS_MAX;
+    boolean urgent = job.client.rank().isUrgent() && regionCount <= URGENT_REGIONS_MAX;
+    kind = urgent ? Kind.URGENT : regionCount >= WIDE_REGIONS_MIN ? Kind.WIDE : Kind.USUAL;
     for (Pinned pinned : regions) {
       snapshots.put(pinned.region(), pinned.snapshot());
     }
@@ -90,14 +95,15 @@ final class ScanAttempt {
 
   void start() {
     phases.enter(Phase.LANE);
+    long sliceNanos = isWide() ? SliceScheduler.LONG_SLICE_NANOS : SliceScheduler.FIRST_SLICE_NANOS;
     services
         .scheduler()
-        .submit(
-            job.client,
-            new WorkerSlice(newWorker(), SliceScheduler.FIRST_SLICE_NANOS),
-            size(),
-            urgent,
-            false);
+        .submit(job.client, new WorkerSlice(newWorker(), sliceNanos), size(), kind, false);
+  }
+
+  /** Whether it has the long lane for the number of its regions. */
+  boolean isWide() {
+    return kind == Kind.WIDE;
   }
 
   /** How long its slices have taken. */
@@ -204,12 +210,15 @@ final class ScanAttempt {
   private void schedule(ScanWorker worker) {
     var slice =
         new WorkerSlice(
-            worker, job.heavy ? SliceScheduler.LONG_SLICE_NANOS : SliceScheduler.SHORT_SLICE_NANOS);
+            worker,
+            job.heavy || isWide()
+                ? SliceScheduler.LONG_SLICE_NANOS
+                : SliceScheduler.SHORT_SLICE_NANOS);
     if (listener.isFull()) {
       awaitIfIdle(Phase.GATEWAY);
       paused.add(worker);
     } else if (!mayBorrowCores() || !services.scheduler().tryBorrowCore(slice)) {
-      services.scheduler().submit(job.client, slice, size(), urgent, true);
+      services.scheduler().submit(job.client, slice, size(), kind, true);
     }
   }
 
@@ -237,7 +246,7 @@ final class ScanAttempt {
     private final long sliceNanos;
     private final long submittedNanos = loop.nowNanos();
     private SliceScheduler.@Nullable Place place;
-    private boolean heavy;
+    private boolean inLongLane;
     private long startNanos;
 
     // On its thread.
@@ -256,7 +265,7 @@ final class ScanAttempt {
         return;
       }
       place = given;
-      heavy = job.heavy;
+      inLongLane = job.heavy || isWide();
       runningJobs++;
       phases.enter(Phase.SCANNING);
       startNanos = loop.nowNanos();
@@ -288,7 +297,9 @@ final class ScanAttempt {
 
     @Override
     public void onOutgrown() {
-      loop.post(place()::onOutgrown);
+      if (!inLongLane) {
+        loop.post(place()::onOutgrown);
+      }
     }
 
     @Override
@@ -309,7 +320,7 @@ final class ScanAttempt {
     /** Returns whether the attempt goes on. */
     private boolean countOut() {
       long now = loop.nowNanos();
-      if (!heavy) {
+      if (!inLongLane) {
         long threadWaitNanos = beganNanos - submittedNanos;
         services.delay().record(now - endedNanos + threadWaitNanos / THREAD_WAIT_DIVISOR);
         services.idleCores().onShortSlice(beganNanos - startNanos);

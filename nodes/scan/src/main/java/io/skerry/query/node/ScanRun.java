@@ -221,7 +221,12 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     return waitingIn != null && waitingIn != services.shortScans();
   }
 
-  boolean isLengthy() {
+  /** Whether it is to end within milliseconds, unless the node is short of CPU. */
+  boolean isBrief() {
+    return !isLengthy() && (attempt == null || !attempt.isWide());
+  }
+
+  private boolean isLengthy() {
     return provedLong || neededStore;
   }
 

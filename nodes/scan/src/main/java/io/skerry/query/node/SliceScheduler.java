@@ -15,6 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * <p>The threads of those two lanes give way to writes, and on busy cores wait long for their
  * turns. So an <em>urgent</em> scan, such as a site's rule, has a third lane until it proves long.
  *
+ * <p>A scan of many regions has the long lane from its start, however little each of them holds.
+ *
  * <p>In each lane the clients take turns by their ranks.
  *
  * <p>A slice gives up its place if it proves long before it can end. One that waits for the object
@@ -56,6 +58,13 @@ final class SliceScheduler {
     GLANCE,
     SHORT,
     LONG
+  }
+
+  /** The lane of a scan that is not long. */
+  enum Kind {
+    URGENT,
+    USUAL,
+    WIDE
   }
 
   /** Starts a slice, which must call {@link Place#end} on the loop when it is over. */
@@ -198,13 +207,16 @@ final class SliceScheduler {
   }
 
   /** In the short lane a scan that has begun goes first, so that few hold memory at once. */
-  void submit(ReadClient client, Job job, Size size, boolean urgent, boolean begun) {
-    Lane lane = size == Size.LONG ? longLane : urgent ? urgentLane : shortLane;
+  void submit(ReadClient client, Job job, Size size, Kind kind, boolean begun) {
+    Lane lane =
+        size == Size.LONG || kind == Kind.WIDE
+            ? longLane
+            : kind == Kind.URGENT ? urgentLane : shortLane;
     if (lane.tryStart(job)) {
       return;
     }
     FairQueue<Job> queue = size == Size.GLANCE ? lane.glances : lane.waiting;
-    if (begun && size != Size.LONG) {
+    if (begun && size != Size.LONG && kind != Kind.WIDE) {
       queue.addFirst(client, job);
     } else {
       queue.addLast(client, job);

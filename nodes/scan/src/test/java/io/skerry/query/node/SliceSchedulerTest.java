@@ -5,6 +5,7 @@ import static io.skerry.base.env.Loop.Pool.QUERY;
 import static io.skerry.base.env.Loop.Pool.URGENT_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.query.node.SliceScheduler.Kind;
 import io.skerry.query.node.SliceScheduler.Place;
 import io.skerry.query.node.SliceScheduler.Size;
 import io.skerry.query.protocol.ReadClient;
@@ -21,17 +22,25 @@ class SliceSchedulerTest {
   @Test
   void anUrgentScanStartsThoughOtherSlicesHoldEveryPlace() {
     for (Size size : List.of(Size.LONG, Size.SHORT, Size.GLANCE, Size.GLANCE)) {
-      scheduler.submit(RULES, started::add, size, false, false);
+      scheduler.submit(RULES, started::add, size, Kind.USUAL, false);
     }
-    scheduler.submit(RULES, started::add, Size.GLANCE, true, false);
+    scheduler.submit(RULES, started::add, Size.GLANCE, Kind.URGENT, false);
 
     assertThat(started).map(Place::pool).containsExactly(LONG_QUERY, QUERY, QUERY, URGENT_QUERY);
   }
 
   @Test
+  void scansOfManyRegionsLeaveTheShortLaneToOthers() {
+    for (Kind kind : List.of(Kind.WIDE, Kind.WIDE, Kind.WIDE, Kind.USUAL)) {
+      scheduler.submit(RULES, started::add, Size.GLANCE, kind, false);
+    }
+    assertThat(started).map(Place::pool).containsExactly(LONG_QUERY, QUERY);
+  }
+
+  @Test
   void longRulesLeaveLongPanelsOneTurnInThree() {
     List<ReadClient> turns = new ArrayList<>();
-    scheduler.submit(RULES, started::add, Size.LONG, false, false);
+    scheduler.submit(RULES, started::add, Size.LONG, Kind.USUAL, false);
     for (int slice = 0; slice < 40; slice++) {
       ReadClient client = slice % 2 == 0 ? RULES : ReadClient.UNKNOWN;
       SliceScheduler.Job job =
@@ -39,7 +48,7 @@ class SliceSchedulerTest {
             turns.add(client);
             place.end();
           };
-      scheduler.submit(client, job, Size.LONG, false, true);
+      scheduler.submit(client, job, Size.LONG, Kind.USUAL, true);
     }
     started.getFirst().end();
 
@@ -49,7 +58,7 @@ class SliceSchedulerTest {
   @Test
   void urgentScansTakeOneThreadAndLeaveItOnceTheyAreLong() {
     for (Size size : List.of(Size.GLANCE, Size.SHORT, Size.LONG)) {
-      scheduler.submit(RULES, started::add, size, true, false);
+      scheduler.submit(RULES, started::add, size, Kind.URGENT, false);
     }
     assertThat(started).map(Place::pool).containsExactly(URGENT_QUERY, LONG_QUERY);
 
