@@ -3,6 +3,7 @@ package io.skerry.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.logclient.Log;
+import io.skerry.logclient.LogMessage;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
@@ -76,6 +77,65 @@ class FenceTest {
     Client.Lease last = successor.takeOver(0);
     assertThat(last.committed).isEqualTo(103);
     assertThat(last.checkpoint).isEqualTo(next.checkpoint);
+  }
+
+  @Test
+  void aFenceCostsTheOtherRegionsOfItsBatchNoResend() {
+    Client.Lease neighbour = fenceBesideNeighbour();
+    List<Object> sent = new ArrayList<>();
+    world.network().addFilter((from, _, message) -> !from.equals("s1") || sent.add(message));
+    appendToBoth(neighbour);
+    old.write(neighbour, 1, 10);
+
+    assertThat(lease.fenced).isTrue();
+    assertThat(lease.committed).isEqualTo(3);
+    assertThat(sent).hasSize(2).hasOnlyElementsOfType(LogMessage.Batch.class);
+    assertThat(successor.takeOver(1).committed).isEqualTo(5);
+  }
+
+  @Test
+  void aFenceThatIsNotHeardOfCommitsNothing() {
+    Client.Lease neighbour = fenceBesideNeighbour();
+    world.network().addFilter((_, _, message) -> !(message instanceof LogMessage.Spill));
+    old.run(() -> lease.append(10));
+    world.runFor(LogCluster.MOMENT);
+    old.write(neighbour, 1, 10);
+
+    assertThat(lease.fenced).isTrue();
+    assertThat(lease.committed).isEqualTo(3);
+    assertThat(successor.takeOver(1).committed).isEqualTo(4);
+  }
+
+  @Test
+  void aGapBesideAFenceIsFilled() {
+    Client.Lease neighbour = fenceBesideNeighbour();
+    SimNetwork.Filter losing = (_, _, message) -> !(message instanceof LogMessage.Batch);
+    world.network().addFilter(losing);
+    old.run(() -> neighbour.append(10));
+    world.runFor(LogCluster.MOMENT);
+    world.network().removeFilter(losing);
+    appendToBoth(neighbour);
+
+    assertThat(lease.fenced).isTrue();
+    assertThat(successor.takeOver(1).committed).isEqualTo(5);
+  }
+
+  /** Returns a second lease of the old owner's. Each has three entries, the last in a batch. */
+  private Client.Lease fenceBesideNeighbour() {
+    Client.Lease neighbour = old.claim(1);
+    old.write(lease, 3, 10);
+    old.write(neighbour, 3, 10);
+    successor.claim(0);
+    return neighbour;
+  }
+
+  private void appendToBoth(Client.Lease neighbour) {
+    old.run(
+        () -> {
+          lease.append(10);
+          neighbour.append(10);
+        });
+    old.settle();
   }
 
   @Test

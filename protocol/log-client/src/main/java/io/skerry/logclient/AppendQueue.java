@@ -270,16 +270,7 @@ final class AppendQueue {
     own.reset(append.message.records());
     for (Writer writer : append.writers) {
       own.next();
-      for (LogMessage.Refusal refusal : refusals) {
-        if (refusal.region() != writer.region()) {
-          continue;
-        }
-        if (refusal.state().epoch() > writer.epoch()) {
-          writer.onFenced(refusal.state());
-        } else {
-          whole &= refusal.state().nextSequence() > own.sequence();
-        }
-      }
+      whole &= writer.takeRefusals(refusals, own.sequence());
     }
     return whole;
   }

@@ -84,7 +84,12 @@ final class AppendSender {
 
   /** Whether an answer to a batch is due, or will be. */
   boolean waiting() {
-    return queues.values().stream().anyMatch(queue -> !queue.isEmpty());
+    for (BatchQueue queue : queues.values()) {
+      if (!queue.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void spillLate() {

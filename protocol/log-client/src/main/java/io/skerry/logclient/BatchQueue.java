@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A process's entries for all the topics that one log node leads, a tick's worth to a batch. It
  * keeps nothing for each topic, so a tick costs the same however the regions are scattered.
  *
- * <p>It serves only while all goes well. At a refusal, a late answer or a change of leader it
+ * <p>It serves only while all goes well. At a gap, a late answer or a change of leader it
  * <i>spills</i>: its entries go to their topics' {@link AppendQueue}s, which know how to recover.
  */
 final class BatchQueue {
@@ -59,6 +59,16 @@ final class BatchQueue {
       this.writers = writers;
       this.sealedNanos = sealedNanos;
       dueNanos = sealedNanos + LAZY_NANOS;
+    }
+
+    void forEachRecord(BiConsumer<Writer, AppendRecords> action) {
+      AppendRecords cursor = new AppendRecords();
+      int record = 0;
+      for (BatchRuns run = new BatchRuns(runs); run.next(); ) {
+        for (cursor.reset(run.records()); cursor.next(); ) {
+          action.accept(writers[record++], cursor);
+        }
+      }
     }
   }
 
@@ -213,15 +223,7 @@ final class BatchQueue {
   }
 
   private void forEachSent(BiConsumer<Writer, AppendRecords> action) {
-    AppendRecords cursor = new AppendRecords();
-    for (Batch batch : sent) {
-      int record = 0;
-      for (BatchRuns run = new BatchRuns(batch.runs); run.next(); ) {
-        for (cursor.reset(run.records()); cursor.next(); ) {
-          action.accept(batch.writers[record++], cursor);
-        }
-      }
-    }
+    sent.forEach(batch -> batch.forEachRecord(action));
   }
 
   private void expectAnswers() {
@@ -274,16 +276,34 @@ final class BatchQueue {
         batch.committed = true;
         batch.receiptsSent = answer.receiptsSent();
       }
-      while (!sent.isEmpty() && sent.getFirst().committed) {
-        release(sent.removeFirst());
-      }
+      releaseCommitted();
     }
     sendSealed();
   }
 
-  /** Whether the batch is still waiting here for its answer. */
-  boolean awaits(long id) {
-    return find(id) != null;
+  /** Goes on if the log has refused only writers that are fenced, as at every move. */
+  void onSpill(LogMessage.Spill answer) {
+    Batch batch = find(answer.batch());
+    if (batch == null) {
+      return;
+    }
+    boolean[] settled = {!answer.refusals().isEmpty()};
+    batch.forEachRecord(
+        (writer, record) ->
+            settled[0] &= writer.takeRefusals(answer.refusals(), record.sequence()));
+    if (settled[0]) {
+      batch.committed = true;
+      releaseCommitted();
+      sendSealed();
+    } else {
+      spill();
+    }
+  }
+
+  private void releaseCommitted() {
+    while (!sent.isEmpty() && sent.getFirst().committed) {
+      release(sent.removeFirst());
+    }
   }
 
   private @Nullable Batch find(long id) {

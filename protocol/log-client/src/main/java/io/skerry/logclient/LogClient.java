@@ -380,10 +380,9 @@ public final class LogClient implements Log {
           commits.addAll(committed.points());
           sender.batchesTo(from).onCommitted(committed);
         }
-        case LogMessage.Spill(long batch) -> {
-          if (sender.batchesTo(from).awaits(batch)) {
-            sender.batchesTo(from).spill();
-          }
+        case LogMessage.Spill spill -> {
+          commits.addAll(spill.points());
+          sender.batchesTo(from).onSpill(spill);
         }
         case LogMessage.Summons(int topic) -> {
           if (earlySummonses != null) {

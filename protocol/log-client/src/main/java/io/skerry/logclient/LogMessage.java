@@ -136,9 +136,15 @@ public sealed interface LogMessage {
     public static final Duration DELAY = Duration.ofSeconds(1);
   }
 
-  /** Some of a batch may not be stored, so it must be sent again, as each topic's own appends. */
+  /**
+   * Some of a batch may not be stored, so it must be sent again, as each topic's own appends.
+   *
+   * @param refusals if there are any, the batch is answered as by an {@link Appended}, so a move's
+   *     fence need not cost its neighbours a resend. Clients of 0.8.0 resend all the same
+   */
   @Tag(17)
-  record Spill(long batch) implements LogMessage {}
+  record Spill(long batch, List<Refusal> refusals, List<CommitPoint> points)
+      implements LogMessage {}
 
   /**
    * Every record is committed, but for some of those of the refused regions.

@@ -2,6 +2,7 @@ package io.skerry.logclient;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One epoch of one region: numbers its entries and tells its listener what became of them. */
@@ -139,7 +140,23 @@ final class Writer implements Log.RegionWriter {
     }
   }
 
-  void onFenced(RegionState state) {
+  /**
+   * Takes the refusals in the answer to an entry, and says whether that needs no resend, since it
+   * is stored or this writer is fenced.
+   */
+  boolean takeRefusals(List<LogMessage.Refusal> refusals, long sequence) {
+    boolean settled = true;
+    for (LogMessage.Refusal refusal : refusals) {
+      if (refusal.region() == region && refusal.state().epoch() > epoch) {
+        onFenced(refusal.state());
+      } else if (refusal.region() == region) {
+        settled &= refusal.state().nextSequence() > sequence;
+      }
+    }
+    return settled;
+  }
+
+  private void onFenced(RegionState state) {
     lastTold = state;
     Log.WriterListener last = listener;
     close();

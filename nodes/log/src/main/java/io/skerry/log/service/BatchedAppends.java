@@ -3,6 +3,7 @@ package io.skerry.log.service;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
+import io.skerry.log.state.TopicState;
 import io.skerry.logclient.AppendRecords;
 import io.skerry.logclient.CommitPoint;
 import java.util.ArrayDeque;
@@ -75,7 +76,7 @@ final class BatchedAppends {
    * @param shortOfRoom a topic whose disks are nearly full, or -1. Then no receipt is sent, since
    *     gateways must first hear from their storage nodes that they are to admit no more
    */
-  void onApplied(CommitPoint point, Set<Integer> refused, int shortOfRoom) {
+  void onApplied(CommitPoint point, Set<Integer> refused, TopicState state, int shortOfRoom) {
     if (proposals.isEmpty() || proposals.getFirst().index != point.index()) {
       return;
     }
@@ -90,7 +91,7 @@ final class BatchedAppends {
         boolean wasRefused = !refused.isEmpty() && refused.contains(cursor.region());
         stored |= !wasRefused;
         if (wasRefused) {
-          stretch.batch().fail();
+          stretch.batch().refuse(cursor.region(), state.region(cursor.region()));
         } else if (receipts != null) {
           receipts.add(cursor.region(), stretch.cut());
         }

@@ -11,6 +11,7 @@ import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.logclient.Receipts;
 import io.skerry.logclient.Recipient;
+import io.skerry.logclient.RegionState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -86,6 +87,7 @@ public final class Clients implements Network.Channel<LogMessage> {
     private int open = 1;
 
     private boolean failed;
+    private final List<LogMessage.Refusal> refusals = new ArrayList<>(0);
     private boolean receiptsSent = true;
 
     private OpenBatch(Appender client, long id) {
@@ -111,7 +113,9 @@ public final class Clients implements Network.Channel<LogMessage> {
       if (--open > 0 || failed) {
         return;
       }
-      if (receiptsSent) {
+      if (!refusals.isEmpty()) {
+        send(client.address, new LogMessage.Spill(id, refusals, client.points.take()));
+      } else if (receiptsSent) {
         holdBack(client, id, number <= client.hurried);
       } else {
         send(
@@ -119,10 +123,18 @@ public final class Clients implements Network.Channel<LogMessage> {
       }
     }
 
+    /** Its records of a region were judged, and may not be stored. */
+    void refuse(int region, RegionState state) {
+      var refusal = new LogMessage.Refusal(region, state);
+      if (!refusals.contains(refusal)) {
+        refusals.add(refusal);
+      }
+    }
+
     void fail() {
       if (!failed) {
         failed = true;
-        send(client.address, new LogMessage.Spill(id));
+        send(client.address, new LogMessage.Spill(id, List.of(), List.of()));
       }
     }
 

@@ -279,7 +279,8 @@ final class Requests implements Service {
       host.onChange().run();
     }
     CommitPoint point = new CommitPoint(log.topic(), entry.term(), log.committed());
-    batched.onApplied(point, verdict.refused(), leader.quorumHasPlenty() ? -1 : log.topic());
+    batched.onApplied(
+        point, verdict.refused(), log.state(), leader.quorumHasPlenty() ? -1 : log.topic());
     Promise promise = promises.peekFirst();
     if (promise == null || promise.index != log.committed()) {
       return;
