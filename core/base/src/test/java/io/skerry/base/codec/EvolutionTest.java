@@ -3,6 +3,7 @@ package io.skerry.base.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
@@ -62,6 +63,26 @@ final class EvolutionTest {
   void anOlderReaderSkipsNewFieldsAtAnyDepth() {
     assertThat(NEWER.decode(Slice.of(NEWER.encode(NEW)))).isEqualTo(NEW);
     assertThat(OLDER.decode(Slice.of(NEWER.encode(NEW)))).isEqualTo(OLD);
+  }
+
+  @Test
+  void unknownFieldsOfEveryWireTypeAreSkipped() throws IOException {
+    UnknownFieldSet.Field unknown =
+        UnknownFieldSet.Field.newBuilder()
+            .addVarint(-1)
+            .addFixed32(2)
+            .addFixed64(3)
+            .addLengthDelimited(ByteString.copyFromUtf8("four"))
+            .addGroup(UnknownFieldSet.parseFrom(NEWER.encode(NEW)))
+            .build();
+    UnknownFieldSet write =
+        UnknownFieldSet.parseFrom(NEWER.encode(NEW)).getField(3).getGroupList().getFirst();
+    UnknownFieldSet.Field longer =
+        UnknownFieldSet.Field.newBuilder()
+            .addGroup(write.toBuilder().addField(1000, unknown).build())
+            .build();
+    byte[] bytes = UnknownFieldSet.newBuilder().addField(3, longer).build().toByteArray();
+    assertThat(NEWER.encode(NEWER.decode(Slice.of(bytes)))).isEqualTo(NEWER.encode(NEW));
   }
 
   @Test

@@ -1,10 +1,9 @@
 package io.skerry.base.codec.protobuf;
 
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.WireFormat;
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.codec.RecordAccess;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -41,7 +40,7 @@ final class Message extends Value {
   private Value[] values = {};
 
   Message(String name, Supplier<RecordAccess> accessMaker) {
-    super(WireFormat.WIRETYPE_START_GROUP, null);
+    super(Wire.START, null);
     this.name = name;
     this.accessMaker = accessMaker;
   }
@@ -73,8 +72,8 @@ final class Message extends Value {
   }
 
   @Override
-  void write(int number, Object value, CodedOutputStream out) throws IOException {
-    out.writeTag(number, WireFormat.WIRETYPE_START_GROUP);
+  void write(int number, Object value, ByteWriter out) {
+    Wire.writeTag(number, Wire.START, out);
     Object[] components = access().components(value);
     for (int i = 0; i < forms.length; i++) {
       if (forms[i] >= PLAIN) {
@@ -88,13 +87,14 @@ final class Message extends Value {
             default -> (Long) components[i];
           };
       if (plain != 0) {
-        out.writeUInt64(i + 1, plain);
+        Wire.writeTag(i + 1, Wire.VARINT, out);
+        out.writeVarLong(plain);
       }
     }
-    out.writeTag(number, WireFormat.WIRETYPE_END_GROUP);
+    Wire.writeTag(number, Wire.END, out);
   }
 
-  private void writeValues(int index, Object component, CodedOutputStream out) throws IOException {
+  private void writeValues(int index, Object component, ByteWriter out) {
     Value value = values[index];
     if (forms[index] == PLAIN) {
       if (value.zero == null || !value.zero.equals(component)) {
@@ -114,15 +114,15 @@ final class Message extends Value {
   }
 
   @Override
-  Object read(int number, Input in) throws IOException {
+  Object read(int number, ByteReader in) {
     Object[] components = new Object[forms.length];
-    for (int tag = in.stream().readTag(); !isEnd(tag, number); tag = in.stream().readTag()) {
-      int index = WireFormat.getTagFieldNumber(tag) - 1;
-      int type = WireFormat.getTagWireType(tag);
+    for (int tag = Wire.readTag(in); !Wire.isEnd(tag, number); tag = Wire.readTag(in)) {
+      int index = Wire.numberOf(tag) - 1;
+      int type = Wire.typeOf(tag);
       if (index >= forms.length) {
-        in.stream().skipField(tag);
-      } else if (forms[index] < PLAIN && type == WireFormat.WIRETYPE_VARINT) {
-        components[index] = box(forms[index], in.stream().readRawVarint64());
+        Wire.skip(tag, in);
+      } else if (forms[index] < PLAIN && type == Wire.VARINT) {
+        components[index] = box(forms[index], in.readVarLong());
       } else if (type == values[index].wireType) {
         Object next = values[index].read(index + 1, in);
         components[index] = forms[index] < LIST ? next : add(components[index], next);
@@ -179,16 +179,5 @@ final class Message extends Value {
       map.put(((Map.Entry<?, ?>) entry).getKey(), ((Map.Entry<?, ?>) entry).getValue());
     }
     return Collections.unmodifiableMap(map);
-  }
-
-  /** Whether the tag ends the message in this field. Throws if the message ends any other way. */
-  static boolean isEnd(int tag, int number) {
-    if (tag != 0 && WireFormat.getTagWireType(tag) != WireFormat.WIRETYPE_END_GROUP) {
-      return false;
-    }
-    if (WireFormat.getTagFieldNumber(tag) != number) {
-      throw new MalformedException("a message is cut short");
-    }
-    return true;
   }
 }

@@ -1,10 +1,9 @@
 package io.skerry.base.codec.protobuf;
 
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.WireFormat;
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.codec.UnknownKindException;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,7 @@ final class OneOf extends Value {
   private @Nullable Value[] records = {};
 
   OneOf(Class<?> type) {
-    super(WireFormat.WIRETYPE_START_GROUP, null);
+    super(Wire.START, null);
     this.type = type;
   }
 
@@ -30,13 +29,13 @@ final class OneOf extends Value {
   }
 
   @Override
-  void write(int number, Object value, CodedOutputStream out) throws IOException {
-    out.writeTag(number, WireFormat.WIRETYPE_START_GROUP);
+  void write(int number, Object value, ByteWriter out) {
+    Wire.writeTag(number, Wire.START, out);
     writeField(value, out);
-    out.writeTag(number, WireFormat.WIRETYPE_END_GROUP);
+    Wire.writeTag(number, Wire.END, out);
   }
 
-  void writeField(Object value, CodedOutputStream out) throws IOException {
+  void writeField(Object value, ByteWriter out) {
     int number = 1;
     while (kinds[number] != value.getClass()) {
       number++;
@@ -45,20 +44,20 @@ final class OneOf extends Value {
   }
 
   @Override
-  Object read(int number, Input in) throws IOException {
+  Object read(int number, ByteReader in) {
     Object value = readField(in);
-    if (!Message.isEnd(in.stream().readTag(), number)) {
+    if (!Wire.isEnd(Wire.readTag(in), number)) {
       throw new MalformedException("a " + type.getSimpleName() + " is of two kinds");
     }
     return value;
   }
 
-  Object readField(Input in) throws IOException {
-    int tag = in.stream().readTag();
-    if (WireFormat.getTagWireType(tag) != WireFormat.WIRETYPE_START_GROUP) {
+  Object readField(ByteReader in) {
+    int tag = Wire.readTag(in);
+    if (Wire.typeOf(tag) != Wire.START) {
       throw new MalformedException("a " + type.getSimpleName() + " is of no kind");
     }
-    int number = WireFormat.getTagFieldNumber(tag);
+    int number = Wire.numberOf(tag);
     Value record = number < records.length ? records[number] : null;
     if (record == null) {
       throw new UnknownKindException(type, number);

@@ -1,20 +1,15 @@
 package io.skerry.base.codec.protobuf;
 
-import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
-import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
-import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.protobuf.CodedOutputStream;
 import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.UnknownKindException;
-import java.io.IOException;
 import java.lang.invoke.MethodType;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A value that holds no fields of its own. */
@@ -33,19 +28,24 @@ final class Scalar extends Value {
     ENUM
   }
 
+  /** Room for the end tags after a long slice, or they would make the writer copy it to grow. */
+  private static final int SLACK_BYTES = 128;
+
   private final Kind kind;
+  private final Enum<?> @Nullable [] constants;
   private final Class<?> type;
 
   private Scalar(Kind kind, Class<?> type, @Nullable Object zero) {
     super(
         switch (kind) {
-          case BOOLEAN, INT, LONG -> WIRETYPE_VARINT;
-          case DOUBLE -> WIRETYPE_FIXED64;
-          default -> WIRETYPE_LENGTH_DELIMITED;
+          case BOOLEAN, INT, LONG -> Wire.VARINT;
+          case DOUBLE -> Wire.FIXED64;
+          default -> Wire.SIZED;
         },
         zero);
     this.kind = kind;
     this.type = type;
+    constants = (Enum<?>[]) type.getEnumConstants();
   }
 
   static Map<Class<?>, Value> byClass() {
@@ -74,93 +74,93 @@ final class Scalar extends Value {
   }
 
   @Override
-  void write(int number, Object value, CodedOutputStream out) throws IOException {
-    out.writeTag(number, wireType);
+  void write(int number, Object value, ByteWriter out) {
+    Wire.writeTag(number, wireType, out);
     switch (kind) {
-      case BOOLEAN -> out.writeBoolNoTag((Boolean) value);
-      case INT -> out.writeUInt32NoTag((Integer) value);
-      case LONG -> out.writeUInt64NoTag((Long) value);
-      case DOUBLE -> out.writeDoubleNoTag((Double) value);
-      case STRING -> writeString((String) value, out);
+      case BOOLEAN -> out.writeByte((Boolean) value ? 1 : 0);
+      case INT -> out.writeVarInt((Integer) value);
+      case LONG -> out.writeVarLong((Long) value);
+      case DOUBLE -> out.writeLong(Double.doubleToRawLongBits((Double) value));
+      case STRING -> out.writeString((String) value);
       case SLICE -> writeSlice((Slice) value, out);
-      case BYTES -> out.writeByteArrayNoTag((byte[]) value);
+      case BYTES -> writeSlice(Slice.of((byte[]) value), out);
       case INTS -> writeInts((int[]) value, out);
       case LONGS -> writeLongs((long[]) value, out);
       case DOUBLES -> writeDoubles((double[]) value, out);
-      case ENUM -> writeString(((Enum<?>) value).name(), out);
+      case ENUM -> out.writeString(((Enum<?>) value).name());
     }
   }
 
   @Override
-  Object read(int number, Input in) throws IOException {
+  Object read(int number, ByteReader in) {
     return switch (kind) {
-      case BOOLEAN -> in.stream().readBool();
-      case INT -> in.stream().readUInt32();
-      case LONG -> in.stream().readUInt64();
-      case DOUBLE -> in.stream().readDouble();
-      case STRING -> in.stream().readString();
-      case SLICE -> in.readSlice();
-      case BYTES -> in.readSlice().toArray();
+      case BOOLEAN -> in.readVarLong() != 0;
+      case INT -> (int) in.readVarLong();
+      case LONG -> in.readVarLong();
+      case DOUBLE -> Double.longBitsToDouble(in.readLong());
+      case STRING -> in.readString();
+      case SLICE -> in.readSized();
+      case BYTES -> in.readSized().toArray();
       case INTS -> readInts(in);
       case LONGS -> readLongs(in);
       case DOUBLES -> readDoubles(in);
-      case ENUM -> constant(in.stream().readString());
+      case ENUM -> constant(in.readString());
     };
   }
 
   private Object constant(String name) {
-    for (Object constant : type.getEnumConstants()) {
-      if (((Enum<?>) constant).name().equals(name)) {
+    for (Enum<?> constant : Objects.requireNonNull(constants)) {
+      if (constant.name().equals(name)) {
         return constant;
       }
     }
     throw new UnknownKindException(type, name);
   }
 
-  private static void writeString(String value, CodedOutputStream out) throws IOException {
-    out.writeByteArrayNoTag(value.getBytes(UTF_8));
+  private static void writeSlice(Slice value, ByteWriter out) {
+    out.reserve(value.length() + SLACK_BYTES);
+    out.writeSized(value);
   }
 
-  private static void writeSlice(Slice value, CodedOutputStream out) throws IOException {
-    out.writeUInt32NoTag(value.length());
-    out.writeRawBytes(value.array(), value.offset(), value.length());
-  }
-
-  private static void writeInts(int[] values, CodedOutputStream out) throws IOException {
+  private static void writeInts(int[] values, ByteWriter out) {
     int bytes = 0;
     for (int value : values) {
-      bytes += CodedOutputStream.computeUInt32SizeNoTag(value);
+      bytes += Bytes.varLongSize(Integer.toUnsignedLong(value));
     }
-    out.writeUInt32NoTag(bytes);
+    out.writeVarInt(bytes);
     for (int value : values) {
-      out.writeUInt32NoTag(value);
+      out.writeVarInt(value);
     }
   }
 
-  private static int[] readInts(Input in) throws IOException {
-    Slice packed = in.readSlice();
+  private static int[] readInts(ByteReader in) {
+    Slice packed = in.readSized();
     ByteReader items = new ByteReader(packed);
     int[] values = new int[countVarints(packed)];
-    Arrays.setAll(values, _ -> items.readVarInt());
+    for (int i = 0; i < values.length; i++) {
+      values[i] = items.readVarInt();
+    }
     return values;
   }
 
-  private static void writeLongs(long[] values, CodedOutputStream out) throws IOException {
+  private static void writeLongs(long[] values, ByteWriter out) {
     int bytes = 0;
     for (long value : values) {
-      bytes += CodedOutputStream.computeUInt64SizeNoTag(value);
+      bytes += Bytes.varLongSize(value);
     }
-    out.writeUInt32NoTag(bytes);
+    out.writeVarInt(bytes);
     for (long value : values) {
-      out.writeUInt64NoTag(value);
+      out.writeVarLong(value);
     }
   }
 
-  private static long[] readLongs(Input in) throws IOException {
-    Slice packed = in.readSlice();
+  private static long[] readLongs(ByteReader in) {
+    Slice packed = in.readSized();
     ByteReader items = new ByteReader(packed);
     long[] values = new long[countVarints(packed)];
-    Arrays.setAll(values, _ -> items.readVarLong());
+    for (int i = 0; i < values.length; i++) {
+      values[i] = items.readVarLong();
+    }
     return values;
   }
 
@@ -174,17 +174,19 @@ final class Scalar extends Value {
     return count;
   }
 
-  private static void writeDoubles(double[] values, CodedOutputStream out) throws IOException {
-    out.writeUInt32NoTag(values.length * Double.BYTES);
+  private static void writeDoubles(double[] values, ByteWriter out) {
+    out.writeVarInt(values.length * Double.BYTES);
     for (double value : values) {
-      out.writeDoubleNoTag(value);
+      out.writeLong(Double.doubleToRawLongBits(value));
     }
   }
 
-  private static double[] readDoubles(Input in) throws IOException {
-    ByteReader items = new ByteReader(in.readSlice());
+  private static double[] readDoubles(ByteReader in) {
+    ByteReader items = new ByteReader(in.readSized());
     double[] values = new double[items.remaining() / Double.BYTES];
-    Arrays.setAll(values, _ -> Double.longBitsToDouble(items.readLong()));
+    for (int i = 0; i < values.length; i++) {
+      values[i] = Double.longBitsToDouble(items.readLong());
+    }
     return values;
   }
 }

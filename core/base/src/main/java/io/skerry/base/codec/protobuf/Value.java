@@ -1,7 +1,7 @@
 package io.skerry.base.codec.protobuf;
 
-import com.google.protobuf.CodedOutputStream;
-import java.io.IOException;
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +19,8 @@ abstract sealed class Value permits Scalar, Message, OneOf {
     this.zero = zero;
   }
 
-  abstract void write(int number, Object value, CodedOutputStream out) throws IOException;
+  abstract void write(int number, Object value, ByteWriter out);
 
   /** Reads what follows the tag of this field number. */
-  abstract Object read(int number, Input in) throws IOException;
+  abstract Object read(int number, ByteReader in);
 }
