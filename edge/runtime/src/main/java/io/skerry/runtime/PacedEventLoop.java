@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * takes their messages in batches. A quiet loop never naps.
  */
 final class PacedEventLoop extends SingleThreadIoEventLoop {
+  /** A return to the interpreter fetches its code, which nothing else in a turn needs. */
+  private static final int TURNS_PER_CALL = 16;
+
   private static final long NAP_NANOS = 1_000_000;
   private static final long TASKS_NANOS_MAX = 1_000_000_000;
 
@@ -95,7 +98,15 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
   @Override
   protected void run() {
     ioHandler().initialize();
-    while (turn()) {}
+    while (takeTurns()) {}
+  }
+
+  private boolean takeTurns() {
+    boolean goesOn = true;
+    for (int turns = 0; goesOn && turns < TURNS_PER_CALL; turns++) {
+      goesOn = turn();
+    }
+    return goesOn;
   }
 
   private boolean turn() {

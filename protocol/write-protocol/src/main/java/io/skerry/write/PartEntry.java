@@ -9,7 +9,6 @@ import io.skerry.base.format.Feature;
 import io.skerry.base.format.Since;
 import io.skerry.logclient.AppendRecords;
 import io.skerry.rows.DeltaRowsWriter;
-import java.util.List;
 
 /**
  * A reusable view of a part as the log holds it.
@@ -67,7 +66,7 @@ public final class PartEntry {
   @Since(4)
   public record TablePlace(Start start, int numbering, int first, int table, int checksum) {}
 
-  private static final List<Start> STARTS = List.of(Start.values());
+  private static final Start[] STARTS = Start.values();
   private static final int TABLE_VERSION = 4;
   private static final int VERSION = 3;
   private static final int UNPLACED_VERSION = 2;
@@ -150,9 +149,10 @@ public final class PartEntry {
     return out.slice();
   }
 
+  @SuppressWarnings("EnumOrdinal")
   private static int versionOf(TablePlace place, int definitionsLength) {
     int routine = definitionsLength == 0 ? AppendRecords.ROUTINE : 0;
-    return routine | STARTS.indexOf(place.start) << VERSION_BITS | TABLE_VERSION;
+    return routine | place.start.ordinal() << VERSION_BITS | TABLE_VERSION;
   }
 
   private static void writeSender(
@@ -195,7 +195,7 @@ public final class PartEntry {
     generation = in.readVarLong();
     cut = in.readVarLong();
     int length = numbered && (first & AppendRecords.ROUTINE) == 0 ? in.readVarInt() : 0;
-    start = STARTS.get(usesTable ? (first >>> VERSION_BITS) & 3 : length & 1);
+    start = STARTS[usesTable ? (first >>> VERSION_BITS) & 3 : length & 1];
     definitionsLength = usesTable ? length : length >>> 1;
     boolean fromTable = start == Start.FROM_TABLE;
     numbering = placed ? Bytes.getInt(in.array(), in.skip(Integer.BYTES)) : 0;

@@ -40,12 +40,16 @@ public final class ByteReader {
 
   /** Steps over {@code count} bytes and returns the offset of the first. */
   public int skip(int count) {
-    if (count < 0 || count > end - position) {
-      throw new MalformedException("need " + count + " bytes but " + remaining() + " are left");
-    }
     int start = position;
-    position += count;
+    if ((count | (end - start - count)) < 0) {
+      throw tooFewFor(count);
+    }
+    position = start + count;
     return start;
+  }
+
+  private MalformedException tooFewFor(int count) {
+    return new MalformedException("need " + count + " bytes but " + remaining() + " are left");
   }
 
   /** The next byte, from 0 to 255. */

@@ -36,11 +36,14 @@ public final class ByteWriter {
 
   /** Makes room for {@code count} more bytes and returns the backing array. */
   public byte[] reserve(int count) {
-    if (count > array.length - size) {
-      // The few bytes that follow a large value must not double the array.
-      int wanted = Math.addExact(size, Math.addExact(count, count >> 16));
-      array = Arrays.copyOf(array, Math.max(wanted, array.length * 2));
-    }
+    return count > array.length - size ? grow(count) : array;
+  }
+
+  /** Apart from {@link #reserve}, so that the compiler finds that small enough to inline. */
+  private byte[] grow(int count) {
+    // The few bytes that follow a large value must not double the array.
+    int wanted = Math.addExact(size, Math.addExact(count, count >> 16));
+    array = Arrays.copyOf(array, Math.max(wanted, array.length * 2));
     return array;
   }
 

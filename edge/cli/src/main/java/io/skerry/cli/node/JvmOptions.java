@@ -85,15 +85,26 @@ public final class JvmOptions {
 
   /**
    * Cuts the optimizing compiler's work to a quarter, for slightly slower code. Where the compilers
-   * outnumber the cores, that work decides how long a start lasts: see journal/fast-starts.md. The
-   * last two compile rare branches at once, so that taking one throws no code away.
+   * outnumber the cores, that work decides how long a start lasts: see journal/fast-starts.md. With
+   * the last two, a rare branch throws its method's code away only once. Limits of 0 would turn off
+   * the intrinsics that make lambdas and copy arrays.
    */
   private static final List<String> LESS_INLINING =
       List.of(
           "-XX:FreqInlineSize=50",
           "-XX:InlineSmallCode=500",
-          "-XX:PerMethodTrapLimit=0",
-          "-XX:PerBytecodeTrapLimit=0");
+          "-XX:PerMethodTrapLimit=1",
+          "-XX:PerBytecodeTrapLimit=1");
+
+  /**
+   * A lower {@code InlineSmallCode} leaves these two out, and then each lambda that captures a
+   * value is made by a call into the JVM: see journal/cold-code.md.
+   */
+  private static final List<String> INLINED_LAMBDAS =
+      List.of(
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=inline,java.lang.invoke.DirectMethodHandle::allocateInstance",
+          "-XX:CompileCommand=inline,java.lang.invoke.DirectMethodHandle::constructorMethod");
 
   /**
    * A quarter of the usual thresholds. Code that is not optimized updates counters, and where every
@@ -253,6 +264,7 @@ public final class JvmOptions {
       options.add("-XX:CICompilerCount=2");
       options.addAll(LESS_INTERPRETING);
       options.addAll(role.role() == Role.STORAGE ? LESS_COMPILING : List.of());
+      options.addAll(role.role() == Role.STORAGE ? INLINED_LAMBDAS : List.of());
       options.addAll(crowded ? LESS_INLINING : List.of());
       options.addAll(crowded ? OPTIMIZE_SOONER : List.of());
       if (System.getProperty("os.name").equals("Linux")) {
