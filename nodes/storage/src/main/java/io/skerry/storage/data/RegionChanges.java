@@ -36,6 +36,11 @@ public final class RegionChanges {
   private final NavigableMap<Long, ChangedTimes> frozenTimes = new TreeMap<>();
 
   private ChangedTimes liveTimes = new ChangedTimes();
+
+  // The latest rows' times, which are not noted elsewhere yet. Most further rows fall among them.
+  private long runMinNanos = Long.MAX_VALUE;
+  private long runMaxNanos = Long.MIN_VALUE;
+
   private Cutoffs cutoffs;
   private Lapses lapses;
 
@@ -46,6 +51,7 @@ public final class RegionChanges {
   }
 
   ChangeLog.Version now() {
+    endRun();
     return log.now(reachNanos());
   }
 
@@ -83,6 +89,7 @@ public final class RegionChanges {
     if (!lapses.list().isEmpty()) {
       return Optional.empty();
     }
+    endRun();
     var unflushed = new ChangedTimes();
     frozenTimes.values().forEach(times -> unflushed.addAll(times, 0));
     unflushed.addAll(liveTimes, 0);
@@ -100,38 +107,47 @@ public final class RegionChanges {
   void onRows(Slice deltaRows) {
     var rows = new DeltaRows();
     rows.reset(deltaRows.array(), deltaRows.offset(), deltaRows.length());
-    // Nearly every part lies within a grain or two, and is then added as one range.
-    long min = Long.MAX_VALUE;
-    long max = Long.MIN_VALUE;
     while (rows.next()) {
       long nanos = rows.nanos();
-      if (nanos >> GRAIN_BITS < (min >> GRAIN_BITS) - 1
-          || nanos >> GRAIN_BITS > (max >> GRAIN_BITS) + 1) {
-        onRowsBetween(min, max);
-        min = nanos;
-        max = nanos;
+      if (nanos < runMinNanos || nanos > runMaxNanos) {
+        extendRun(nanos);
       }
-      min = Math.min(min, nanos);
-      max = Math.max(max, nanos);
     }
-    onRowsBetween(min, max);
+  }
+
+  private void extendRun(long nanos) {
+    if (nanos >> GRAIN_BITS < (runMinNanos >> GRAIN_BITS) - 1
+        || nanos >> GRAIN_BITS > (runMaxNanos >> GRAIN_BITS) + 1) {
+      endRun();
+    }
+    runMinNanos = Math.min(runMinNanos, nanos);
+    runMaxNanos = Math.max(runMaxNanos, nanos);
+  }
+
+  /** Must come before any look at the log or the live times. */
+  private void endRun() {
+    if (runMinNanos <= runMaxNanos) {
+      onRowsBetween(runMinNanos, runMaxNanos);
+      runMinNanos = Long.MAX_VALUE;
+      runMaxNanos = Long.MIN_VALUE;
+    }
   }
 
   void onRowsBetween(long minNanos, long maxNanos) {
-    if (minNanos <= maxNanos) {
-      liveTimes.add(minNanos, maxNanos);
-      log.record(times -> times.add(minNanos, maxNanos));
-    }
+    liveTimes.add(minNanos, maxNanos);
+    log.record(times -> times.add(minNanos, maxNanos));
   }
 
   /** The rows so far end with this entry, so a checkpoint may. */
   void onFrozen(long sequence) {
+    endRun();
     frozenTimes.put(sequence, liveTimes);
     liveTimes = new ChangedTimes();
   }
 
   /** The rows after the checkpoint go. */
   void onDropped() {
+    endRun();
     log.record(times -> frozenTimes.values().forEach(frozen -> times.addAll(frozen, 0)));
     log.record(times -> times.addAll(liveTimes, 0));
     frozenTimes.clear();
