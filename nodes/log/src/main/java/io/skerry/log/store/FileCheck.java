@@ -5,7 +5,9 @@ import io.skerry.base.env.DiskFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +63,11 @@ final class FileCheck {
   /** Checks the entries of the pieces, and if asked the headers by which a start finds them. */
   Result run(List<DiskRead.Piece> pieces, boolean withFraming) {
     List<Cursor> cursors = new ArrayList<>();
-    pieces.forEach(piece -> cursors.add(open(piece)));
+    // The pieces' slots mostly lie one after another, a few KB each.
+    Map<String, ReadAhead> indexes = new HashMap<>();
+    DiskRead.Opener ahead =
+        name -> indexes.computeIfAbsent(name, _ -> new ReadAhead(disk, name, WINDOW_BYTES / 4));
+    pieces.forEach(piece -> cursors.add(open(piece, ahead)));
     window = new byte[(int) Math.min(WINDOW_BYTES, syncedBytes)];
     boolean framingIntact = false;
     boolean trailerIntact = false;
@@ -97,10 +103,10 @@ final class FileCheck {
         bytesRead);
   }
 
-  private Cursor open(DiskRead.Piece piece) {
+  private Cursor open(DiskRead.Piece piece, DiskRead.Opener indexes) {
     Cursor cursor = new Cursor(piece);
     try {
-      cursor.slots = piece.chunks() == null ? piece.loadSlots(disk) : cursor.slots;
+      cursor.slots = piece.chunks() == null ? piece.loadSlots(indexes) : cursor.slots;
       bytesRead += cursor.slots.length;
     } catch (IOException unreadable) {
       cursor.giveUp();
