@@ -138,6 +138,20 @@ public final class JvmOptions {
           "-XX:FreqInlineSize=50",
           "-XX:InlineSmallCode=500");
 
+  /**
+   * A method that was only ever inlined counts as not optimized, so a node that does not inline it
+   * would run it unoptimized. A storage node has much code that runs once a tick, and always cold.
+   */
+  private static final List<String> STORAGE_TRAINING =
+      List.of(
+          "-XX:Tier3InvokeNotifyFreqLog=6",
+          "-XX:Tier4InvocationThreshold=200",
+          "-XX:Tier4MinInvocationThreshold=50",
+          "-XX:Tier4CompileThreshold=2000",
+          "-XX:FreqInlineSize=10",
+          "-XX:MaxInlineSize=10",
+          "-XX:C1MaxInlineSize=10");
+
   /** Code that is busy only while a node starts. Were it trained, each node would compile it. */
   private static final List<String> STARTING_CODE =
       List.of(
@@ -278,8 +292,9 @@ public final class JvmOptions {
   }
 
   /** What the node that a cache is made from has besides. */
-  public static List<String> forTraining(Path recording) {
+  public static List<String> forTraining(Role role, Path recording) {
     List<String> options = new ArrayList<>(TRAINING);
+    options.addAll(role == Role.STORAGE ? STORAGE_TRAINING : List.of());
     options.add("-XX:CompileCommand=quiet");
     STARTING_CODE.forEach(classes -> options.add("-XX:CompileCommand=exclude," + classes + ".*"));
     options.addAll(
