@@ -1,9 +1,7 @@
 package io.skerry.runtime;
 
-import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
-import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.skerry.base.env.Metrics;
@@ -21,18 +19,12 @@ import java.util.stream.IntStream;
 public final class PrometheusMetrics implements Metrics {
   public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
-  /** They are closest where writes' waits lie. */
-  private static final double[] BUCKET_SECONDS = {
-    0.0005, 0.001, 0.0025, 0.005, 0.01, 0.015, 0.025, 0.035, 0.05, 0.07, 0.1, 0.15, 0.25, 0.5, 1,
-    2.5, 5, 10, 30
-  };
-
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final Map<String, io.prometheus.metrics.core.metrics.Counter> counters =
       new ConcurrentHashMap<>();
   private final Map<String, io.prometheus.metrics.core.metrics.Gauge> gauges =
       new ConcurrentHashMap<>();
-  private final Map<String, Histogram> histograms = new ConcurrentHashMap<>();
+  private final Map<String, DurationHistograms> histograms = new ConcurrentHashMap<>();
 
   /** Starts with the figures that every process has. */
   public PrometheusMetrics() {
@@ -91,21 +83,15 @@ public final class PrometheusMetrics implements Metrics {
 
   @Override
   public Durations durations(String name, String help, String... labels) {
-    DistributionDataPoint histogram =
-        histograms
-            .computeIfAbsent(
-                name,
-                _ ->
-                    Histogram.builder()
-                        .name(name)
-                        .help(help)
-                        .labelNames(everyOther(labels, 0))
-                        .classicOnly()
-                        .classicUpperBounds(BUCKET_SECONDS)
-                        .withoutExemplars()
-                        .register(registry))
-            .labelValues(everyOther(labels, 1));
-    return nanos -> histogram.observe(nanos / 1e9);
+    return histograms
+        .computeIfAbsent(
+            name,
+            _ -> {
+              var made = new DurationHistograms(name, help);
+              registry.register(made);
+              return made;
+            })
+        .of(labels);
   }
 
   /** Adds a gauge that is read at each scrape, on the scraping thread. */

@@ -63,6 +63,7 @@ final class Admission {
   private Saturation saturation = Saturation.NONE;
   private int rowsInTick;
   private long queuedRows;
+  private long judgements;
 
   /** What the write last judged has for each region that has a limit. */
   private final Map<Integer, RegionLimit.Share> shares = new LinkedHashMap<>();
@@ -241,9 +242,12 @@ final class Admission {
     boolean fits = true;
     PackedRows packed = reroute.apply(write.packed);
     write.packed = packed;
+    judgements++;
     for (int run = 0; run < packed.runs(); run++) {
       int region = packed.region(run);
-      if (!isOpen(region, write, small)) {
+      if (isPlainlyOpen(region, write, small)) {
+        continue;
+      } else if (!isOpen(region, write, small)) {
         fits = block(write, region, false);
       } else if (limitOf(region) != null) {
         addShare(write, run);
@@ -273,19 +277,35 @@ final class Admission {
     }
   }
 
+  /** Whether it is open and has no limit. Each node is judged once for all of a write's runs. */
+  private boolean isPlainlyOpen(int region, Write write, boolean small) {
+    Peer peer = destinations.leader(region);
+    if (peer == null) {
+      return false;
+    } else if (peer.judgement != judgements) {
+      peer.judgement = judgements;
+      peer.plainRoomBytes = peer.restricts() ? 0 : regionRoomBytes(peer, write, small);
+    }
+    return destinations.unansweredBytes(region) < peer.plainRoomBytes
+        && !destinations.stalled[region];
+  }
+
   private boolean isOpen(int region, Write write, boolean small) {
     Peer peer = destinations.leader(region);
     return peer != null
-        && peer.reachable
-        && !peer.doubts(write.arrivedNanos)
         && !destinations.stalled[region]
-        && hasRoom(peer, small)
-        && (!write.yields || peer.unansweredBytes < peer.backFillCreditBytes())
-        && hasRoom(
-            destinations.unansweredBytes(region),
-            Math.ceilDiv(peer.creditBytes(), REGION_SHARES),
-            small)
+        && destinations.unansweredBytes(region) < regionRoomBytes(peer, write, small)
         && !(peer.restricts() && peer.closes(region));
+  }
+
+  /** A region of this node takes the write while it has less than this on the way. */
+  private long regionRoomBytes(Peer peer, Write write, boolean small) {
+    boolean open =
+        peer.reachable
+            && !peer.doubts(write.arrivedNanos)
+            && hasRoom(peer, small)
+            && (!write.yields || peer.unansweredBytes < peer.backFillCreditBytes());
+    return open ? usable(Math.ceilDiv(peer.creditBytes(), REGION_SHARES), small) : 0;
   }
 
   /** No one node, and no set of lagging ones, can take the room that the others need. */
@@ -315,7 +335,11 @@ final class Admission {
 
   /** Judged before the write is counted, so that one of any size can get in. */
   private static boolean hasRoom(long usedBytes, long roomBytes, boolean small) {
-    return usedBytes < (small ? roomBytes : roomBytes - roomBytes / 8);
+    return usedBytes < usable(roomBytes, small);
+  }
+
+  private static long usable(long roomBytes, boolean small) {
+    return small ? roomBytes : roomBytes - roomBytes / 8;
   }
 
   /** Asks for news of a region's node. Returns false, as the answer to whether the write fits. */

@@ -58,6 +58,10 @@ final class Peer {
   /** How many regions it is believed to lead. */
   int regions;
 
+  // What admission made of it for the write that it judged last.
+  long judgement;
+  long plainRoomBytes;
+
   /** The frame that {@link Frames} is writing for it, if any. */
   @Nullable NumberedFrameWriter frame;
 

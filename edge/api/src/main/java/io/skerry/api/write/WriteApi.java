@@ -42,6 +42,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
@@ -89,7 +90,10 @@ public final class WriteApi {
   private final Metrics.Counter rejectedBodies;
   private final Metrics.Durations queueing;
   private final Metrics.Durations parsing;
-  private volatile ClusterSettings settings;
+
+  /** The loop reads every key of these tokens' writes, so those are better parsed beforehand. */
+  private volatile Set<String> seriesCounted = Set.of();
+
   private volatile String replicaLabel = "";
   private volatile OtlpSettings otlp;
 
@@ -122,26 +126,20 @@ public final class WriteApi {
         metrics.counter("skerry_gateway_bad_lines_total", "Lines and series left out as bad data");
     rejectedBodies =
         metrics.counter("skerry_gateway_bad_requests_total", "Writes that could not be decoded");
-    settings = link.settings();
-    otlp = otlpOf(settings);
-    update(settings);
+    otlp = otlpOf(link.settings());
+    update(link.settings());
     link.watchSettings(this::update);
   }
 
   private void update(ClusterSettings settings) {
     otlp = otlpOf(settings);
     replicaLabel = settings.get(Replicas.LABEL);
-    this.settings = settings;
+    seriesCounted = Limit.NEW_SERIES_PER_HOUR.tokensIn(settings);
   }
 
   private OtlpSettings otlpOf(ClusterSettings settings) {
     return new OtlpSettings(
         OtlpNaming.of(settings), Lookback.shortestOf("target_info", settings), clusterId);
-  }
-
-  /** The loop reads every key of such a token's writes, so they are better parsed beforehand. */
-  private boolean countsSeries(String token) {
-    return settings.get(Limit.NEW_SERIES_PER_HOUR.of(token)) != Limit.NONE;
   }
 
   /** Whether live writes have lately been refused for want of their turn. For any thread. */
@@ -363,7 +361,7 @@ public final class WriteApi {
       parser.setExpiry(expiry.current(takenOff, exchange.caller().name()));
       parser.setReplicaLabel(takenOff);
       parser.setRanksCopies(formats.has(Feature.FIXED_RANK));
-      parser.setKnownKeys(countsSeries(exchange.caller().name()) ? null : knownKeys);
+      parser.setKnownKeys(seriesCounted.contains(exchange.caller().name()) ? null : knownKeys);
       parser.setRepeatingRowsBytes(repeatingRowsBytes);
 
       Parsed parsed = decoder.decode(parser, parameters, body);

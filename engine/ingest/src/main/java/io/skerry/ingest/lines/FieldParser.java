@@ -89,10 +89,17 @@ final class FieldParser {
           written = Values.putDecimal(out, at, (mantissa ^ -negative) + negative, scale);
           return next;
         } else if (scale == Long.BYTES) {
-          int more = Words.countDigits(Bytes.getLong(text, next));
-          more += more == Long.BYTES ? Words.countDigits(Bytes.getLong(text, next + more)) : 0;
-          if (digits + scale + more > EXACT_DIGITS && text[next + more] <= ',') {
-            return readFloat(text, position, next + more, out, at);
+          int last = readDigits(text, next, mantissa);
+          int places = scale + last - next;
+          if (digits + places > EXACT_DIGITS
+              && places <= LongDecimals.PLACES_MAX
+              && text[last] <= ',') {
+            double size = overflowed ? Double.NaN : LongDecimals.nearest(number, places);
+            if (Double.isNaN(size)) {
+              return readFloat(text, position, last, out, at);
+            }
+            written = Values.putDouble(out, at, size * (1 - 2 * negative));
+            return last;
           }
         }
       } else if (after == 'i') {

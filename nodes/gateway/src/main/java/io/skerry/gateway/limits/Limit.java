@@ -5,7 +5,9 @@ import io.skerry.base.cluster.Setting;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What a token can be limited in. A period's worth may come at once. */
 public enum Limit {
@@ -33,10 +35,7 @@ public enum Limit {
 
   /** The same for each token that has one. */
   public static Map<String, Long> maxAges(ClusterSettings settings) {
-    return settings.values().keySet().stream()
-        .filter(name -> name.startsWith(MAX_AGE_PREFIX))
-        .map(name -> name.substring(MAX_AGE_PREFIX.length()))
-        .filter(token -> settings.get(maxAgeOf(token)) != NONE)
+    return tokensWith(MAX_AGE_PREFIX, settings)
         .collect(Collectors.toMap(token -> token, token -> settings.get(maxAgeOf(token))));
   }
 
@@ -46,6 +45,22 @@ public enum Limit {
   }
 
   public Setting<Long> of(String token) {
-    return Setting.of("limit/" + label() + "/" + token, Long.class, NONE);
+    return Setting.of(prefix() + token, Long.class, NONE);
+  }
+
+  /** The tokens for which it is set. */
+  public Set<String> tokensIn(ClusterSettings settings) {
+    return tokensWith(prefix(), settings).collect(Collectors.toUnmodifiableSet());
+  }
+
+  private String prefix() {
+    return "limit/" + label() + "/";
+  }
+
+  private static Stream<String> tokensWith(String prefix, ClusterSettings settings) {
+    return settings.values().keySet().stream()
+        .filter(name -> name.startsWith(prefix))
+        .filter(name -> settings.get(Setting.of(name, Long.class, NONE)) != NONE)
+        .map(name -> name.substring(prefix.length()));
   }
 }
