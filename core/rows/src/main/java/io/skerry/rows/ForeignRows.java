@@ -145,6 +145,15 @@ public final class ForeignRows {
     return Slice.of(numbers);
   }
 
+  /** Takes a step of {@link Numbering#touch} for some texts. */
+  public long touch(int firstText, int endText, Numbering own, int step) {
+    long sum = 0;
+    for (int text = firstText; text < endText; text++) {
+      sum += own.touch(texts, text, step);
+    }
+    return sum;
+  }
+
   /** Writes rows that have only the region's numbers. */
   public void write(int from, int to, DeltaRowsWriter out) {
     int[] ints = rows;

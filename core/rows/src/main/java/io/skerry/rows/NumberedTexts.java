@@ -204,6 +204,22 @@ public final class NumberedTexts {
     return find(hasher.shortHash(text), text);
   }
 
+  /** See {@link Numbering#touch}. */
+  int touch(int hash, int step) {
+    int[] all = slots;
+    int at = home(hash, all);
+    if (step == 0) {
+      return all[at];
+    }
+    for (int slot; (slot = all[at]) != 0; at = next(at, all)) {
+      if (hasByteOf(slot, hash)) {
+        int offset = (int) entries[(slot & NUMBER_MASK) - 1];
+        return step == 1 ? offset : packed.touch(offset);
+      }
+    }
+    return 0;
+  }
+
   int find(int hash, Slice text) {
     int known = count;
     int[] all = slots;

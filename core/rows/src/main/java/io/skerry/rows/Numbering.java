@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * out, since a hash is quicker to find than a text.
  */
 public final class Numbering {
+  /** How many reads, each of which needs the last, a look-up in a large table waits for. */
+  public static final int TOUCH_STEPS = 3;
+
   /** The most that one number takes. */
   private static final int ONE_VALUE_BYTES = 1 + Long.BYTES;
 
@@ -119,6 +122,16 @@ public final class Numbering {
       out.setSize(Bytes.copyWithSlack(source, Rows.valuesOffset(source, body), array, at, length));
       lastNanos = nanos;
     }
+  }
+
+  /**
+   * Pulls into the processor's cache what one step of a text's look-up reads. If each step is taken
+   * for many texts before the next, their misses overlap. The caller must keep the result.
+   */
+  long touch(HashedRows rows, int text, int step) {
+    long low = rows.digests[Digests.WORDS * text + Digests.LOW];
+    return (step == 0 ? NumberSlots.touch(slots, low) : 0)
+        + (table == null ? 0 : table.touch((int) low, step));
   }
 
   /** The number of one of the rows' texts. A new one is also written to {@code definitions}. */

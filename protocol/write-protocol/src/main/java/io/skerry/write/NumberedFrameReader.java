@@ -132,6 +132,11 @@ public final class NumberedFrameReader {
     return rows.number(range, own, definitions, known);
   }
 
+  /** See {@link ForeignRows#touch}. */
+  public long touchTexts(int part, Numbering own, int step) {
+    return rows.touch(firstText(part), firstText(part + 1), own, step);
+  }
+
   public @Nullable NumberRequest request(int part) {
     int offset = heads[part * PART_INTS + REQUEST] - 1;
     return offset < 0

@@ -11,6 +11,7 @@ import io.skerry.logclient.Log;
 import io.skerry.logclient.Origin;
 import io.skerry.logclient.Owner;
 import io.skerry.logclient.Recipient;
+import io.skerry.rows.Numbering;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
@@ -215,6 +216,21 @@ public final class Intake {
       }
     }
     return sum + Numbers.warm(numbers);
+  }
+
+  /** The same for the look-ups of the texts that some of the frame's parts spell out. */
+  public static long warmTexts(
+      @Nullable Intake[] byPart, NumberedFrameReader parts, int firstPart, int endPart) {
+    long sum = 0;
+    for (int step = 0; step < Numbering.TOUCH_STEPS; step++) {
+      for (int part = firstPart; part < endPart; part++) {
+        Intake intake = byPart[part];
+        if (intake != null && parts.spelledTexts(part) > 0) {
+          sum += intake.numbers.touchTexts(parts, part, step);
+        }
+      }
+    }
+    return sum;
   }
 
   /** Logs a part of the frame in hand, unless it is a repeat or must be sent again. */

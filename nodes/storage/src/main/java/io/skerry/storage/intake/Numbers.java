@@ -260,6 +260,10 @@ final class Numbers {
     return sum;
   }
 
+  long touchTexts(NumberedFrameReader parts, int part, int step) {
+    return own == null ? 0 : parts.touchTexts(part, own, step);
+  }
+
   /** Whether a part stands alone, or uses only numbers that this numbering has told. */
   boolean canWrite(Arrival arrival, int part) {
     NumberedFrameReader frame = arrival.parts();
@@ -336,7 +340,7 @@ final class Numbers {
       // The next flush then starts a new table, as if the earlier epochs had left none.
       provisionalTexts = memory.mayKeepTexts(provisionalTexts.size()) ? provisionalTexts : null;
     }
-    int from = repeatLastDefinitions(first, definitions);
+    int from = defines || repeats ? repeatLastDefinitions(first, definitions) : first;
     if (ofTable) {
       parts.rows().write(parts.firstRow(part), parts.endRow(part), arrival.deltas());
       PartEntry.write(entry, frame, place(nextStart(), from), definitions, arrival.deltas());

@@ -27,6 +27,8 @@ public final class WriteService {
   /** Regions keep arrays by slot. */
   private static final int MAX_SLOTS = 1 << 16;
 
+  private static final int TEXTS_WARMED_TOGETHER = 256;
+
   private final NodeContext context;
   private final Regions regions;
   private @Nullable Intake[] intakes;
@@ -133,7 +135,10 @@ public final class WriteService {
       byPart[part] = intakeOf(parts.region(part));
     }
     warmed = Intake.warm(byPart, frame.slot());
-    for (int part = 0; part < byPart.length; part++) {
+    for (int part = 0, warmUntil = 0; part < byPart.length; part++) {
+      if (part == warmUntil) {
+        warmUntil = warmTexts(byPart, part);
+      }
       Intake intake = byPart[part];
       if (intake == null) {
         metrics.partsDropped.increment();
@@ -145,6 +150,19 @@ public final class WriteService {
     log.expectMore(frame.aligned() && gateways.someYetToSend());
     session.onFrame(frame);
     arrival.end();
+  }
+
+  /** Warms as many parts from the first as the processor's cache keeps, and returns their end. */
+  private int warmTexts(@Nullable Intake[] byPart, int first) {
+    int end = first;
+    int texts = 0;
+    while (end < byPart.length && texts < TEXTS_WARMED_TOGETHER) {
+      texts += arrival.parts().spelledTexts(end++);
+    }
+    if (texts > 1) {
+      warmed += Intake.warmTexts(byPart, arrival.parts(), first, end);
+    }
+    return end;
   }
 
   private @Nullable Intake intakeOf(int region) {
