@@ -6,12 +6,15 @@ import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.Sighting;
+import io.skerry.storage.region.Leader;
 import io.skerry.storage.region.PeerMessage;
 import io.skerry.storage.services.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MoveTest {
@@ -49,6 +52,30 @@ class MoveTest {
     rig.awaitLeader("s2", 0);
     rig.stopWriting();
     rig.assertWhole(0);
+  }
+
+  @Test
+  void aBurstOfMovesLeavesTheTargetOneReplayToOweAtATime() {
+    Rig rig = new Rig(1, 8, StorageSettings.tiny().withFlushAge(Duration.ofHours(1)));
+    List<Integer> regions = IntStream.range(0, 8).boxed().toList();
+    regions.forEach(region -> rig.write(region, 40, 100));
+    rig.world.network().delay("l1", LogMessage.Entries.class, Duration.ofMillis(400));
+
+    regions.forEach(region -> rig.order("s2", rig.takeOver(region)));
+    var mostOwed = new LongAccumulator(Math::max, 0);
+    rig.await(
+        "the moves",
+        () -> {
+          mostOwed.accumulate(
+              rig.node("s2").regions().all().stream()
+                  .filter(region -> region.role() instanceof Leader leader && leader.replaying())
+                  .count());
+          return regions.stream().allMatch(region -> rig.leads("s2", region));
+        });
+
+    assertThat(mostOwed.get()).isOne();
+    rig.world.network().heal();
+    regions.forEach(rig::assertWhole);
   }
 
   /** A log that is rolled back to before a move knows of no other node to ask. */

@@ -11,6 +11,7 @@ import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.write.Room;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -137,6 +138,38 @@ class ReplayTest {
     rig.world.store().failPuts(_ -> false);
     rig.await("the flood's replay", () -> rig.node("s2").regions().get(1).settled());
     rig.assertWhole(1);
+  }
+
+  @Test
+  void theShortestReplaysOfLeadersComeFirstAndFollowersLast() {
+    Rig rig = new Rig(1, 4, StorageSettings.tiny().withFlushAge(Duration.ofHours(1)));
+    List<Integer> parts = List.of(120, 40, 80, 40);
+    IntStream.range(0, 4).forEach(region -> rig.write(region, parts.get(region), 100));
+    List<Integer> laterPages = new ArrayList<>();
+    rig.world
+        .network()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof LogMessage.Read read
+                  && read.replay()
+                  && read.fromSequence() > 1) {
+                laterPages.add(read.region());
+              }
+              return true;
+            });
+    rig.world.network().delay("l1", LogMessage.Entries.class, Duration.ofMillis(20));
+    rig.host("s1").losePower();
+
+    IntStream.range(0, 3)
+        .forEach(region -> rig.order("s2", new RegionOrder.Lead(region, 2, Optional.empty())));
+    rig.order("s2", new RegionOrder.Follow(3));
+    rig.runMillis(1);
+    rig.await(
+        "the replays", () -> rig.node("s2").regions().all().stream().allMatch(Region::settled));
+
+    // While one's page is loaded, the next in rank is asked for.
+    assertThat(laterPages.subList(0, laterPages.lastIndexOf(1))).containsOnly(1, 2);
+    assertThat(laterPages.subList(0, laterPages.lastIndexOf(2))).doesNotContain(3);
   }
 
   private static void fill(Rig rig, int region, long bytes) {

@@ -103,6 +103,11 @@ public interface Log {
 
   /** What happens to a {@link #replay}. */
   interface ReplayListener {
+    /** Of the pages that wait, those of the lowest rank are asked for first. */
+    default long rank() {
+      return 0;
+    }
+
     /** The page is about to be asked for. This is the moment to cancel it if it has no room. */
     void onTurn();
 

@@ -6,6 +6,7 @@ import io.skerry.logclient.LogMessage.Unserved;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,7 +14,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pages that a process wants to replay, oldest first, and the log nodes that serve them.
+ * The pages that a process wants to replay, by rank and then by age, and the log nodes that serve
+ * them.
  *
  * <p>A node is asked for one page at a time, and for the next only once it has been heard from. So
  * however slow the log is, its work is bounded by the number of clients, and the answer to an
@@ -188,7 +190,9 @@ final class ReplayQueue {
   private void dispatch() {
     dispatchDue = false;
     BitSet topicsWithNoFreeNode = new BitSet();
-    for (Wanted page : new ArrayList<>(wanted.values())) {
+    List<Wanted> pages = new ArrayList<>(wanted.values());
+    pages.sort(Comparator.comparingLong(page -> page.listener.rank()));
+    for (Wanted page : pages) {
       if (page.source != null || topicsWithNoFreeNode.get(page.link.topic())) {
         continue;
       }

@@ -2,6 +2,8 @@ package io.skerry.storage.region;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.env.Loop;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /**
  * Counts the regions that are failing over to this node, and take no writes yet. A shuffled write
@@ -22,6 +24,7 @@ public final class Failovers {
 
   private final Loop loop;
   private final Vouching vouching;
+  private final Set<Region> claimed = new LinkedHashSet<>();
   private int underWay;
   private long beganNanos;
   private long othersDoneNanos;
@@ -41,7 +44,17 @@ public final class Failovers {
     return (underWay >= MANY || storeIsAway) && vouching.isPossible();
   }
 
-  void onChange(Role last, Role next) {
+  /** Whether any region is being claimed here, or is replaying after its claim. */
+  boolean anyOwesReplay() {
+    return claimed.stream().anyMatch(Region::owesReplay);
+  }
+
+  void onChange(Region region, Role last, Role next) {
+    if (next instanceof Role.Claiming || next instanceof Leader) {
+      claimed.add(region);
+    } else {
+      claimed.remove(region);
+    }
     if (underWay == 0) {
       beganNanos = loop.nowNanos();
     }

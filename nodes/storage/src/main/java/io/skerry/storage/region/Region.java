@@ -37,6 +37,8 @@ public final class Region {
   /** After this long a move's target claims though it is not level, if its replay can go on. */
   private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(6);
 
+  private static final Duration FURTHER_PATIENCE = Duration.ofSeconds(1);
+
   private final int id;
   private final Services services;
   private final Workers workers;
@@ -284,6 +286,13 @@ public final class Region {
     return services.memory().mayLoadTable(toLoad, role instanceof Role.Following);
   }
 
+  /** Whether it is claimed here, and has a replay ahead that nothing stops. */
+  boolean owesReplay() {
+    return role instanceof Leader leader
+        ? leader.replaying() && mayReplay() && !awaitsStore() && !data.unreadable()
+        : role instanceof Role.Claiming;
+  }
+
   boolean yieldsToFailovers() {
     return !(role instanceof Role.Following) && workers.failovers().holdUpReplay();
   }
@@ -500,14 +509,19 @@ public final class Region {
 
   /**
    * The target's patience is over. It declines unless it could serve the region, since a move must
-   * not turn a region that works into one that cannot be written or read.
+   * not turn a region that works into one that cannot be written or read. While the node owes
+   * another replay it goes on catching up, or a burst of moves would leave it all theirs at once.
    */
   private void endCatchUp() {
     Role.CatchingUp catchingUp = (Role.CatchingUp) role;
     long epoch = catchingUp.epoch();
     boolean hasRoom = (mayReplay() && !catchingUp.ranOutOfRoom()) || data.awaitsParent();
     if (loaded() && hasRoom && !isFarBehind() && !data.table().isLacking() && takesWrites()) {
-      claim(epoch, Optional.of(catchingUp.from()));
+      if (workers.failovers().anyOwesReplay()) {
+        role = catchingUp.waitingOn(services.loop().after(FURTHER_PATIENCE, this::endCatchUp));
+      } else {
+        claim(epoch, Optional.of(catchingUp.from()));
+      }
       return;
     }
     String cause =
@@ -664,7 +678,7 @@ public final class Region {
       warming.cancel();
       warming = null;
     }
-    workers.failovers().onChange(last, next);
+    workers.failovers().onChange(this, last, next);
     if (last instanceof Leader) {
       workers.writes().route(id, null);
       workers.writes().gateways().tellAll(redirection());

@@ -41,6 +41,8 @@ final class Replayer {
   /** All followers may be answered at once, so a tail asks for a fraction of a page. */
   private static final int TAILS_PER_PAGE = 4;
 
+  private static final long RANKS_OF_A_KIND = 1L << 60;
+
   private final Region region;
   private final RegionData data;
   private final Services services;
@@ -53,6 +55,9 @@ final class Replayer {
 
   /** Abandons the page that is being read. */
   private Log.@Nullable Call page;
+
+  /** How many entries the last page had, or the most if none has been read. */
+  private int pageEntries = Integer.MAX_VALUE;
 
   private boolean busy;
   private boolean closed;
@@ -340,6 +345,25 @@ final class Replayer {
       this.from = from;
     }
 
+    /**
+     * Until a leader has the earlier epochs' entries, gateways spell its keys out, which takes the
+     * loop from the replay and lengthens it. So those come first, then the entries that only reads
+     * wait for, and last the followers' and the moves'. Of each kind the nearest to its end goes.
+     */
+    @Override
+    public long rank() {
+      if (!(region.role() instanceof Leader leader)) {
+        return 2 * RANKS_OF_A_KIND + pagesUntil(region.wantedSequence());
+      }
+      return leader.replaying()
+          ? pagesUntil(leader.inherited())
+          : RANKS_OF_A_KIND + pagesUntil(region.wantedSequence());
+    }
+
+    private long pagesUntil(long sequence) {
+      return (sequence - data.applied()) / pageEntries;
+    }
+
     @Override
     public void onTurn() {
       if (from != data.applied() + 1 || from > region.wantedSequence() || !region.mayReplay()) {
@@ -352,6 +376,7 @@ final class Replayer {
     @Override
     public void onPage(Log.Page read) {
       endPage();
+      pageEntries = Math.max(1, read.entries().size());
       int bytes = read.entries().stream().mapToInt(Slice::length).sum();
       boolean elsewhere = loads.takes(bytes);
       Replayer.this.onPage(from, read, elsewhere ? bytes : 0);

@@ -52,6 +52,10 @@ public sealed interface Role
       return new CatchingUp(epoch, from, patience, true, manifestsLoaded);
     }
 
+    CatchingUp waitingOn(Loop.Timer more) {
+      return new CatchingUp(epoch, from, more, ranOutOfRoom, manifestsLoaded);
+    }
+
     CatchingUp afterManifest() {
       return new CatchingUp(epoch, from, patience, ranOutOfRoom, manifestsLoaded + 1);
     }
