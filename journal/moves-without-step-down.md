@@ -61,4 +61,4 @@ keeps one invariant for every role: the buffers hold exactly the entries after t
 | The old leader is frozen | Nothing waits for it. When it wakes, the log refuses its appends, checkpoints and reads |
 | The target is short of memory | It asks the old leader to flush, which leaves less to replay |
 | The leader flushes faster than the target can load | The target claims once it has loaded three manifests, and reads wait for the rest |
-| The target is not level, or has no credit for writes, after 6 s | It claims anyway and reads wait for the rest, unless it has no room, cannot load the manifest or cannot reach the log. Then the move fails with that cause, and the region stays |
+| The target is not level, or has no credit for writes, after 6 s | It claims anyway, [one region at a time](national-day.md#a-node-that-owes-many-replays), and reads wait for the rest, unless it has no room, cannot load the manifest or cannot reach the log. Then the move fails with that cause, and the region stays |
