@@ -151,7 +151,7 @@ public final class DeltaRows {
     } else {
       // Whether there is a step could not be predicted.
       nanos += Bytes.unzigzag(numberOf(word)) * UNITS[form];
-      at += bytesOf(word) & -form >> 31;
+      at += bytesOf(word) & (-form >> 31);
     }
     changes = (flags & 1) != 0;
     head = changes ? at : readShape(at);
@@ -205,7 +205,9 @@ public final class DeltaRows {
       readWholeRow();
     }
     int start = out.size();
-    for (int index = 0; (index = addDifferences(index, out)) < valueCount; index++) {
+    for (int index = addDifferences(0, out);
+        index < valueCount;
+        index = addDifferences(index + 1, out)) {
       whole.reset(source, value + 1);
       tags[index] = (byte) whole.next();
       numbers[index] = whole.number();
@@ -222,7 +224,8 @@ public final class DeltaRows {
     int at = out.size();
     int from = value;
     int index = first;
-    for (long word; index < count && (byte) (word = Values.wordAt(source, from)) != 0; index++) {
+    for (; index < count && source[from] != 0; index++) {
+      long word = Values.wordAt(source, from);
       from += bytesOf(word);
       numbers[index] += Bytes.unzigzag(numberOf(word));
       at = Values.putNumber(array, at, tags[index], numbers[index]);
@@ -256,6 +259,6 @@ public final class DeltaRows {
 
   private static long numberOf(long word) {
     int bytes = bytesOf(word);
-    return word >>> bytes & ~(-1L << 7 * bytes);
+    return (word >>> bytes) & ~(-1L << (7 * bytes));
   }
 }

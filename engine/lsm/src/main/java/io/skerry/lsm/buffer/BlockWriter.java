@@ -65,7 +65,7 @@ final class BlockWriter {
     ByteWriter text = null;
     for (int field = 0; field < fieldCount; field++) {
       int present = reader.readColumn(tail.values, cursors, rows, tags, entries);
-      if ((present & 1 << Values.STRING) != 0) {
+      if ((present & (1 << Values.STRING)) != 0) {
         text = text == null ? new ByteWriter(0) : text;
         copyStrings(tail.values, text);
       }
@@ -151,8 +151,8 @@ final class BlockWriter {
     long most = most();
     boolean mayPatch =
         widthOf(most - least) > NARROW_BYTES
-            && present != 1 << Values.DOUBLE
-            && (present & 1 << Values.STRING) == 0;
+            && present != (1 << Values.DOUBLE)
+            && (present & (1 << Values.STRING)) == 0;
     int patches = mayPatch ? writePatches(widthOf(most - least)) : 0;
     // With a byte for each point, a buffer's size bounds the work of its flush.
     if (patches == 0) {
@@ -198,7 +198,7 @@ final class BlockWriter {
   }
 
   private static boolean isWide(long number) {
-    return Bytes.zigzag(number) >>> Byte.SIZE * NARROW_BYTES != 0;
+    return Bytes.zigzag(number) >>> (Byte.SIZE * NARROW_BYTES) != 0;
   }
 
   private long least() {
