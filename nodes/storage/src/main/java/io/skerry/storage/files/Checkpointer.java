@@ -497,8 +497,9 @@ public final class Checkpointer {
     }
     workers.compactor().offer(this);
     workers.results().offer(this);
-    workers.uploader().fillSlots();
+    // In this order, or on a full link the next manifest would queue behind the next files.
     publish();
+    workers.uploader().fillSlots();
   }
 
   private void countFiles() {
