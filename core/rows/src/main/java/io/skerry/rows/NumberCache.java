@@ -8,8 +8,8 @@ import java.util.Arrays;
  * <i>home</i>, which decides its region, and an <i>entry</i> with its length and its number there.
  * It may forget anything.
  *
- * <p>One thread writes, and any may read with no lock. A slot holds the low half of its hash only
- * in the exclusive or of all its words, so one that is half written matches nothing.
+ * <p>One thread at a time writes, and any may read with no lock. A slot holds the low half of its
+ * hash only in the exclusive or of all its words, so one that is half written matches nothing.
  *
  * <p>It grows in segments, each at its own time, so that the writer is never held up for long.
  */
@@ -90,38 +90,23 @@ public final class NumberCache {
     }
   }
 
-  /** Gathers calls of {@link #put}, so that their cache misses overlap. */
-  public final class Puts {
-    private static final int COUNT_MAX = 64;
+  /** Calls of {@link #put} that are gathered for {@link #putAll}. */
+  public static final class Puts {
+    /** As in a slot, but with the plain low half of the hash. */
+    private long[] words = {};
 
-    private final long[] lows = new long[COUNT_MAX];
-    private final long[] tops = new long[COUNT_MAX];
-    private final long[] entries = new long[COUNT_MAX];
     private int count;
 
-    /** Keeps the reads that warm the cache from being dropped. */
-    @SuppressWarnings("UnusedVariable")
-    private long warmed;
-
     public void add(long low, long high, int home, long entry) {
-      lows[count] = low;
-      tops[count] = top(high, home);
-      entries[count] = entry;
-      if (++count == COUNT_MAX) {
-        flush();
-      }
+      int at = SLOT_WORDS * count++;
+      words = at < words.length ? words : Arrays.copyOf(words, 2 * at + 16 * SLOT_WORDS);
+      words[at + CHECK] = low;
+      words[at + TOP] = top(high, home);
+      words[at + ENTRY] = entry;
     }
 
-    public void flush() {
-      long sum = 0;
-      for (int index = 0; index < count; index++) {
-        sum += warm(lows[index]);
-      }
-      warmed = sum;
-      for (int index = 0; index < count; index++) {
-        put(lows[index], tops[index], (int) tops[index], entries[index]);
-      }
-      count = 0;
+    public int count() {
+      return count;
     }
   }
 
@@ -132,6 +117,7 @@ public final class NumberCache {
   /** For a segment that may not grow: how many newcomers it refuses once it is full. */
   private final int[] refusalsLeft = new int[SEGMENTS];
 
+  private final Searches nextPuts = new Searches();
   private long heapBytes;
   private long limitBytes = Long.MAX_VALUE;
   private int nextToDrop;
@@ -163,14 +149,6 @@ public final class NumberCache {
 
   public static int keyLength(long entry) {
     return (int) entry & Rows.MAX_KEY_BYTES;
-  }
-
-  /** Pulls a text's slot and the next two into the processor's cache, if the result is kept. */
-  private long warm(long low) {
-    Segment segment = segments[segmentOf(low)];
-    int at = segment.first(low);
-    long[] words = segment.words;
-    return words[at] + words[at + LINE_WORDS];
   }
 
   /**
@@ -230,8 +208,7 @@ public final class NumberCache {
     for (int index = 0; index < longer; index++) {
       findInAnySlot(searches, searches.longer[index]);
     }
-    // An idle thread must not keep alive what has been dropped.
-    Arrays.fill(searches.tables, 0, searches.count, null);
+    searches.forgetTables();
   }
 
   private void findInAnySlot(Searches searches, int search) {
@@ -279,6 +256,24 @@ public final class NumberCache {
     words[at + CHECK] = low ^ top ^ entry;
     words[at + TOP] = top;
     words[at + ENTRY] = entry;
+  }
+
+  /** Their cache misses overlap. */
+  public void putAll(Puts puts) {
+    long[] words = puts.words;
+    int end = SLOT_WORDS * puts.count;
+    for (int from = 0, to; from < end; from = to) {
+      to = Math.min(end, from + SLOT_WORDS * Searches.COUNT_MAX);
+      nextPuts.clear();
+      for (int at = from; at < to; at += SLOT_WORDS) {
+        nextPuts.add(words[at + CHECK], words[at + TOP]);
+      }
+      warm(nextPuts);
+      nextPuts.forgetTables();
+      for (int at = from; at < to; at += SLOT_WORDS) {
+        put(words[at + CHECK], words[at + TOP], (int) words[at + TOP], words[at + ENTRY]);
+      }
+    }
   }
 
   public long heapBytes() {

@@ -1,5 +1,7 @@
 package io.skerry.rows;
 
+import java.util.Arrays;
+
 /**
  * Texts that one thread looks up in a {@link NumberCache} together. A search that misses the
  * processor's cache by itself takes ten times as long as one whose miss overlaps with others.
@@ -27,6 +29,11 @@ public final class Searches {
 
   public void clear() {
     count = 0;
+  }
+
+  /** An idle thread must not keep alive what a cache has dropped. */
+  void forgetTables() {
+    Arrays.fill(tables, 0, count, null);
   }
 
   /** Takes the halves of a text's hash, and returns the search's index. */

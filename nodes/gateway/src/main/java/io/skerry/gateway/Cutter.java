@@ -1,6 +1,5 @@
 package io.skerry.gateway;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
@@ -13,17 +12,29 @@ final class Cutter {
 
   private static final int KEPT_WORDS = 2 * Admission.FULL_TICK_ROWS * PackedRun.HEAD_WORDS;
 
-  /** The regions that the cut in hand touches. The two arrays are zero for all others. */
-  private final BitSet touched = new BitSet();
+  // For each region, together so that a run touches one cache line.
+  private static final int RUNS = 0;
+  private static final int BYTES = 1;
+  private static final int ROWS = 2;
+  private static final int REGION_INTS = 3;
 
-  private int[] runsOfRegion = {};
-  private int[] bytesOfRegion = {};
+  /** A bit for each region that the cut in hand touches. The counts of all others are zero. */
+  private long[] touched = {};
+
+  private int[] counts = {};
+
+  /** By region, where its next run goes. */
+  private int[] nextRuns = {};
+
+  private int[] rowsOfPart = {};
   private long[] heads = {};
   private long lastNumber;
 
   void resize(int regions) {
-    runsOfRegion = new int[regions];
-    bytesOfRegion = new int[regions];
+    touched = new long[Math.ceilDiv(regions, Long.SIZE)];
+    counts = new int[REGION_INTS * regions];
+    nextRuns = new int[regions];
+    rowsOfPart = new int[regions];
   }
 
   /**
@@ -42,7 +53,8 @@ final class Cutter {
         }
         write.inPieces = true;
         for (SortedMap<Integer, WritePieces.Span> piece : pieces) {
-          send.accept(cutOf(write, piece, nowNanos), loose(piece.size()));
+          Cut cut = cutOf(write, piece, nowNanos);
+          send.accept(cut, loose(cut));
           parts += piece.size();
         }
         first = end;
@@ -63,17 +75,18 @@ final class Cutter {
     for (Write write : writes) {
       oldestVersion = Math.min(oldestVersion, write.packed.numbersVersion);
     }
-    send.accept(cut, new StagedRuns(heads, oldestVersion));
+    send.accept(cut, new StagedRuns(heads, rowsOfPart, oldestVersion));
     return cut.parts();
   }
 
   /** A piece may end within a run, so it is sent as if nothing had a number. */
-  private StagedRuns loose(int runs) {
-    reserveHeads(runs);
-    for (int run = 0; run < runs; run++) {
-      PackedRun.putLoose(heads, PackedRun.HEAD_WORDS * run, PackedRun.NO_TAIL);
+  private StagedRuns loose(Cut piece) {
+    reserveHeads(piece.parts());
+    for (int part = 0; part < piece.parts(); part++) {
+      PackedRun.putLoose(heads, PackedRun.HEAD_WORDS * part, PackedRun.NO_TAIL);
+      rowsOfPart[part] = piece.rowCount(part);
     }
-    return new StagedRuns(heads, 0);
+    return new StagedRuns(heads, rowsOfPart, 0);
   }
 
   private void reserveHeads(int runs) {
@@ -99,41 +112,44 @@ final class Cutter {
 
   /** Returns the size of the largest part that the rows join. */
   private int count(PackedRows rows) {
+    long[] bits = touched;
+    int[] all = counts;
     int largest = 0;
     for (int run = 0; run < rows.runs(); run++) {
       int region = rows.region(run);
-      if (runsOfRegion[region]++ == 0) {
-        touched.set(region);
-      }
-      bytesOfRegion[region] += rows.weight(run);
-      largest = Math.max(largest, bytesOfRegion[region]);
+      int at = REGION_INTS * region;
+      bits[region >>> 6] |= 1L << region;
+      all[at + RUNS]++;
+      all[at + ROWS] += rows.endPlace(run) - rows.firstPlace(run);
+      largest = Math.max(largest, all[at + BYTES] += rows.weight(run));
     }
     return largest;
   }
 
   private Cut sort(Write[] writes, long nowNanos) {
-    int parts = touched.cardinality();
+    int parts = 0;
+    for (long word : touched) {
+      parts += Long.bitCount(word);
+    }
     int[] regions = new int[parts];
     int[] firstRuns = new int[parts + 1];
     int[] bytes = new int[parts];
-    for (int part = 0, region = -1; part < parts; part++) {
-      region = touched.nextSetBit(region + 1);
-      regions[part] = region;
-      bytes[part] = bytesOfRegion[region];
-      firstRuns[part + 1] = firstRuns[part] + runsOfRegion[region];
-      // From here on, the place of the region's next run.
-      runsOfRegion[region] = firstRuns[part];
+    for (int word = 0, part = 0; word < touched.length; touched[word++] = 0) {
+      for (long bits = touched[word]; bits != 0; bits &= bits - 1, part++) {
+        int region = Long.SIZE * word + Long.numberOfTrailingZeros(bits);
+        int at = REGION_INTS * region;
+        regions[part] = region;
+        bytes[part] = counts[at + BYTES];
+        rowsOfPart[part] = counts[at + ROWS];
+        nextRuns[region] = firstRuns[part];
+        firstRuns[part + 1] = firstRuns[part] + counts[at + RUNS];
+        counts[at + RUNS] = counts[at + BYTES] = counts[at + ROWS] = 0;
+      }
     }
     long[] sorted = new long[firstRuns[parts]];
     reserveHeads(sorted.length);
     for (int write = 0; write < writes.length; write++) {
       place(write, writes[write].packed, sorted);
-    }
-
-    touched.clear();
-    for (int region : regions) {
-      runsOfRegion[region] = 0;
-      bytesOfRegion[region] = 0;
     }
     return new Cut(++lastNumber, nowNanos, writes, sorted, regions, firstRuns, bytes);
   }
@@ -142,7 +158,7 @@ final class Cutter {
     long[] from = rows.heads;
     long[] to = heads;
     for (int run = 0; run < rows.runs(); run++) {
-      int at = runsOfRegion[rows.region(run)]++;
+      int at = nextRuns[rows.region(run)]++;
       sorted[at] = Cut.run(write, rows.firstPlace(run), rows.endPlace(run));
       PackedRun.copyHead(from, PackedRun.HEAD_WORDS * run, to, PackedRun.HEAD_WORDS * at);
     }

@@ -49,6 +49,7 @@ final class Frames {
   private final Metrics.Counter bytesSent;
 
   private final Deque<NumberedFrameWriter> spareFrames = new ArrayDeque<>();
+  private final NumberedFrameWriter.Texts texts = new NumberedFrameWriter.Texts();
   private long spareBytes;
 
   // The parts that were added, with their nodes and the cuts that they follow.
@@ -149,7 +150,7 @@ final class Frames {
   private NumberedFrameWriter begin(Peer peer) {
     NumberedFrameWriter frame = spareFrames.poll();
     spareBytes -= frame == null ? 0 : frame.heapBytes();
-    peer.frame = frame == null ? new NumberedFrameWriter() : frame;
+    peer.frame = frame == null ? new NumberedFrameWriter(texts) : frame;
     begun.add(peer);
     return peer.frame;
   }

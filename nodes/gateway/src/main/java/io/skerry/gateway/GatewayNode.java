@@ -98,7 +98,7 @@ public final class GatewayNode implements Node {
     link.onSpread(partitioner::spreadOver);
     destinations = new Destinations(link.lease().clocks());
     cutter = new Cutter();
-    numbers = new KeyNumbers(routes().tree(), this::numberBytesMax);
+    numbers = new KeyNumbers(context, routes().tree(), this::numberBytesMax);
     resize();
     routing = currentRouting();
     packer = newPacker();
@@ -156,7 +156,7 @@ public final class GatewayNode implements Node {
 
   /** Any thread may look keys up in it. */
   public NumberCache knownKeys() {
-    return numbers.keys();
+    return numbers.caches().keys();
   }
 
   /** Safe to call from any thread, which may then use the result. */
@@ -325,8 +325,8 @@ public final class GatewayNode implements Node {
       }
     }
     retryWaiting();
-    numbers.fit();
-    meters.show(admission, numbers.heapBytes());
+    numbers.caches().update();
+    meters.show(admission);
     if (writesOpen > 0) {
       sweepSoon();
     }
@@ -497,11 +497,13 @@ public final class GatewayNode implements Node {
   }
 
   private void learnNumbers(Address from, Slice packed) {
-    if (packed.length() > 0) {
+    Peer node = destinations.peer(from);
+    if (packed.length() > 0 && node != null) {
       List<NumberAnswer> answers = NumberAnswer.readAll(packed);
       answers.removeIf(
           answer ->
-              !from.equals(routes().leader(answer.region()))
+              answer.region() >= destinations.regions()
+                  || !node.equals(destinations.leader(answer.region()))
                   || routes().tree().isSplit(answer.region()));
       numbers.learn(answers);
     }

@@ -2,6 +2,7 @@ package io.skerry.gateway;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
+import io.skerry.base.cluster.NodeContext;
 import io.skerry.control.RegionTree;
 import io.skerry.rows.NumberCache;
 import io.skerry.rows.Searches;
@@ -21,7 +22,7 @@ import java.util.function.LongSupplier;
  * answer says whether its table begins with that prefix. If so they are used again, and otherwise
  * the region gets the next stamp.
  *
- * <p>Only the loop changes anything. Any thread may look numbers up, if it first notes the {@link
+ * <p>Only the loop changes a stamp. Any thread may look numbers up, if it first notes the {@link
  * #version}.
  */
 final class KeyNumbers {
@@ -42,14 +43,7 @@ final class KeyNumbers {
   private static final int USE_WORDS = 4;
 
   private final RegionTree tree;
-  private final LongSupplier limitBytes;
-
-  /** A key's home is its partition, and a schema's its region. */
-  private final NumberCache keys;
-
-  private final NumberCache schemas;
-  private final NumberCache.Puts newKeys;
-  private final NumberCache.Puts newSchemas;
+  private final NumberCaches caches;
 
   private volatile long version;
 
@@ -59,17 +53,13 @@ final class KeyNumbers {
   /** The count is zero while the numbers are in doubt. */
   private long[] uses = {};
 
-  KeyNumbers(RegionTree tree, LongSupplier limitBytes) {
+  KeyNumbers(NodeContext context, RegionTree tree, LongSupplier limitBytes) {
     this.tree = tree;
-    this.limitBytes = limitBytes;
-    keys = new NumberCache((partition, entry) -> isCurrent(tree.regionOf(partition), entry));
-    schemas = new NumberCache(this::isCurrent);
-    newKeys = keys.new Puts();
-    newSchemas = schemas.new Puts();
+    caches = new NumberCaches(context, tree, this::isCurrent, limitBytes);
   }
 
-  NumberCache keys() {
-    return keys;
+  NumberCaches caches() {
+    return caches;
   }
 
   /** It rises whenever a region's numbers end. */
@@ -92,13 +82,6 @@ final class KeyNumbers {
     return searches.add(inRegion(low, region), high);
   }
 
-  void find(Searches ofKeys, Searches ofSchemas) {
-    keys.warm(ofKeys);
-    schemas.warm(ofSchemas);
-    keys.find(ofKeys);
-    schemas.find(ofSchemas);
-  }
-
   /** What a part must name to use the region's numbers. */
   int numbering(int region) {
     return (int) (uses[USE_WORDS * region + NUMBERING_AND_COUNT] >>> Integer.SIZE);
@@ -117,10 +100,6 @@ final class KeyNumbers {
 
   int regions() {
     return stamps.length;
-  }
-
-  long heapBytes() {
-    return keys.heapBytes() + schemas.heapBytes();
   }
 
   void resize(int regions) {
@@ -161,17 +140,8 @@ final class KeyNumbers {
 
   /** Takes in answers from the regions' present leaders. */
   void learn(List<NumberAnswer> answers) {
-    fit();
     answers.forEach(this::learn);
-    newKeys.flush();
-    newSchemas.flush();
-  }
-
-  /** Lets go of as many numbers as the limit calls for. */
-  void fit() {
-    long limit = limitBytes.getAsLong();
-    schemas.fitInto(Math.min(limit / 2, Math.max(limit / 8, limit - keys.heapBytes())));
-    keys.fitInto(limit - Math.max(limit / 8, schemas.heapBytes()));
+    caches.update();
   }
 
   private void learn(NumberAnswer answer) {
@@ -194,12 +164,12 @@ final class KeyNumbers {
       int tag = request.tags().offset() + NumberRequest.TAG_BYTES * text;
       int length = Bytes.getInt(tags, tag + TAG_LENGTH - Short.BYTES) >>> Short.SIZE;
       boolean ofSchema = length == OF_SCHEMA;
-      (ofSchema ? newSchemas : newKeys)
-          .add(
-              Bytes.getLong(tags, tag),
-              (long) Bytes.getInt(tags, tag + TAG_HIGH) << Integer.SIZE,
-              Bytes.getInt(tags, tag + TAG_PARTITION),
-              NumberCache.entry(stamps[region], answer.number(text), ofSchema ? 0 : length));
+      caches.add(
+          ofSchema,
+          Bytes.getLong(tags, tag),
+          (long) Bytes.getInt(tags, tag + TAG_HIGH) << Integer.SIZE,
+          Bytes.getInt(tags, tag + TAG_PARTITION),
+          NumberCache.entry(stamps[region], answer.number(text), ofSchema ? 0 : length));
     }
   }
 

@@ -153,7 +153,7 @@ public final class Packer {
     for (int row = from; row < to; row++) {
       rowStamps[row - from] = stamps[regions[row]];
     }
-    numbers.find(keys, schemas);
+    numbers.caches().find(keys, schemas);
     for (int row = from, search = 0; row < to; row++) {
       int region = regions[row];
       long key = rows.keyEntry(row);

@@ -41,7 +41,7 @@ final class PartWriter {
       writeAlone(into, cut, part, gap);
       return;
     }
-    begin(into, cut, part, gap, known);
+    begin(into, cut, part, staged.rows()[part], gap, known);
     boolean allHold = numbers.isUnchangedSince(region, staged.oldestVersion());
     long[] heads = staged.heads();
     ByteWriter out = frame.rows();
@@ -63,7 +63,7 @@ final class PartWriter {
 
   /** Writes a part that spells out all its texts, so that any leader can take it. */
   void writeAlone(NumberedFrameWriter into, Cut cut, int part, long gap) {
-    begin(into, cut, part, gap, 0);
+    begin(into, cut, part, cut.rowCount(part), gap, 0);
     long lastNanos = 0;
     for (int run = cut.firstRun(part); run < cut.endRun(part); run++) {
       lastNanos = writeRows(cut, run, PackedRun.NO_TAIL, lastNanos);
@@ -71,8 +71,7 @@ final class PartWriter {
     end();
   }
 
-  private void begin(NumberedFrameWriter into, Cut cut, int part, long gap, int known) {
-    int rows = cut.rowCount(part);
+  private void begin(NumberedFrameWriter into, Cut cut, int part, int rows, long gap, int known) {
     frame = into;
     region = cut.region(part);
     knownTexts = known;

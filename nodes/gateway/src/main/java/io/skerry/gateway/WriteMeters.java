@@ -16,7 +16,6 @@ final class WriteMeters {
   private final Metrics.Gauge waitingWrites;
   private final Metrics.Gauge waitingBytes;
   private final Metrics.Gauge admittedBytes;
-  private final Metrics.Gauge numberBytes;
 
   WriteMeters(Metrics metrics) {
     points = metrics.counter("skerry_gateway_points_total", "Points acknowledged");
@@ -29,7 +28,6 @@ final class WriteMeters {
     waitingWrites = metrics.gauge("skerry_gateway_waiting_writes", "Writes waiting for admission");
     waitingBytes = bytes(metrics, "waiting");
     admittedBytes = bytes(metrics, "admitted");
-    numberBytes = metrics.gauge("skerry_gateway_number_bytes", "Memory of the keys' numbers");
   }
 
   void admitted(Write write, long nowNanos) {
@@ -59,8 +57,7 @@ final class WriteMeters {
     write.phaseNanos = nowNanos;
   }
 
-  void show(Admission admission, long bytesOfNumbers) {
-    numberBytes.set((double) bytesOfNumbers);
+  void show(Admission admission) {
     waitingWrites.set(admission.waitingWrites());
     waitingBytes.set((double) admission.waitingBytes());
     admittedBytes.set((double) admission.admittedBytes());

@@ -19,9 +19,13 @@ import java.util.concurrent.Future;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that are packed at one moment and sent at another. */
 class PackingTest {
+  private static final Duration TIME_TO_LEARN = ofMillis(50);
+
   private final Rig rig = new Rig(1, GatewaySettings.defaults());
   private final Packer packer = rig.gateway.newPacker();
   private final Random random = new Random(1);
@@ -79,6 +83,28 @@ class PackingTest {
     store(packer.pack(rows(100, 100)));
 
     store(packer.pack(early));
+    assertRegionsHoldWhatWasWritten();
+  }
+
+  /** Numbers reach the caches by jobs, which here are often slower than tables are replaced. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.3, 1})
+  void numbersThatAreWrittenLateAreNeverUsedForAnotherTable(double slowJobs) {
+    rig.world.setSlowJobChance(slowJobs);
+    List<PackedRows> early = new ArrayList<>();
+    for (int step = 0; step < 400; step++) {
+      early.add(packer.pack(rows(40, 60)));
+      if (early.size() > random.nextInt(3)) {
+        send(early.removeFirst());
+      }
+      if (random.nextInt(4) == 0) {
+        int id = random.nextInt(Rig.REGIONS);
+        FakeStorage.Region region = rig.regions.get(id);
+        region.loseTextsFrom(random.nextInt(region.texts.size() + 1));
+        rig.move(id, random.nextInt(2));
+        rig.announce(id);
+      }
+    }
     assertRegionsHoldWhatWasWritten();
   }
 
@@ -184,6 +210,11 @@ class PackingTest {
   }
 
   private void store(PackedRows rows) {
+    send(rows);
+    rig.world.runFor(TIME_TO_LEARN);
+  }
+
+  private void send(PackedRows rows) {
     written.add(rows.rows());
     rig.host.post(() -> rig.gateway.write(rows, rig.context.loop().nowNanos(), results::add));
     rig.world.await("an answer", ofSeconds(5), () -> results.size() == written.size());

@@ -31,9 +31,14 @@ public final class NumberedFrameWriter {
   /** The two lengths of a part that has no sample and no definitions. */
   private static final int NO_TEXTS_BYTES = 2;
 
+  /** A part's texts until its end. Writers that take turns part by part can share them. */
+  public static final class Texts {
+    private final ByteWriter sample = new ByteWriter();
+    private ByteWriter definitions = new ByteWriter();
+  }
+
+  private final Texts texts;
   private ByteWriter parts = new ByteWriter();
-  private ByteWriter definitions = new ByteWriter();
-  private final ByteWriter sample = new ByteWriter();
   private ByteWriter requests = new ByteWriter();
   private int partCount;
   private int rowsOffset;
@@ -43,10 +48,17 @@ public final class NumberedFrameWriter {
   /** Whether the part in hand may have a sample or definitions. */
   private boolean hasTexts;
 
+  public NumberedFrameWriter() {
+    this(new Texts());
+  }
+
+  public NumberedFrameWriter(Texts texts) {
+    this.texts = texts;
+  }
+
   public void reset() {
     if (parts.array().length > KEPT_BYTES) {
       parts = new ByteWriter();
-      definitions = new ByteWriter();
       requests = new ByteWriter();
     }
     parts.reset();
@@ -83,7 +95,7 @@ public final class NumberedFrameWriter {
 
   public void addSample(Slice key) {
     hasTexts = true;
-    sample.writeSized(key);
+    texts.sample.writeSized(key);
     bytesUntilSample += BYTES_PER_SAMPLE;
     samples++;
   }
@@ -91,7 +103,7 @@ public final class NumberedFrameWriter {
   /** Takes the part's texts that get a number, each after its length. */
   public ByteWriter definitions() {
     hasTexts = true;
-    return definitions;
+    return texts.definitions;
   }
 
   /** Asks for the numbers of the part's first definitions. */
@@ -114,6 +126,8 @@ public final class NumberedFrameWriter {
   }
 
   private void insertTexts() {
+    ByteWriter sample = texts.sample;
+    ByteWriter definitions = texts.definitions;
     int rowBytes = parts.size() - rowsOffset;
     int shift = sizedBytes(sample) + sizedBytes(definitions) - NO_TEXTS_BYTES;
     byte[] array = parts.reserve(shift);
@@ -124,13 +138,11 @@ public final class NumberedFrameWriter {
     parts.setSize(parts.size() + rowBytes);
     sample.reset();
     definitions.reset();
+    texts.definitions = definitions.array().length > KEPT_BYTES ? new ByteWriter() : definitions;
   }
 
   public long heapBytes() {
-    return (long) parts.array().length
-        + definitions.array().length
-        + requests.array().length
-        + sample.array().length;
+    return (long) parts.array().length + requests.array().length;
   }
 
   private static int sizedBytes(ByteWriter texts) {

@@ -95,7 +95,7 @@ public interface Loop {
     JOURNAL,
     /** Short blocking calls to the disk or the object store. */
     IO,
-    /** Writing buffers to files, and those to the local disk. */
+    /** Writing buffers to files, and those to the local disk. A gateway writes its numbers here. */
     FLUSH,
 
     /** Storing flushed files and their manifests. They mostly wait, so there are many. */
