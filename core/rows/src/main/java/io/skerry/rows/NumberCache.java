@@ -64,7 +64,7 @@ public final class NumberCache {
     }
 
     int first(long low) {
-      return SLOT_WORDS * (int) (((low >>> Integer.SIZE) * slots) >>> Integer.SIZE);
+      return firstSlot(low, slots);
     }
 
     int next(int at) {
@@ -87,6 +87,17 @@ public final class NumberCache {
 
     long bytes() {
       return slots < SLOTS_MIN ? 0 : (long) SLOT_BYTES * slots;
+    }
+  }
+
+  /** The segments as searches begin in them, with one pointer fewer to follow. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Tables(long[][] words, int[] slots) {
+    static Tables of(Segment[] segments) {
+      var tables = new Tables(new long[SEGMENTS][], new int[SEGMENTS]);
+      Arrays.setAll(tables.words, index -> segments[index].words);
+      Arrays.setAll(tables.slots, index -> segments[index].slots);
+      return tables;
     }
   }
 
@@ -118,6 +129,7 @@ public final class NumberCache {
   private final int[] refusalsLeft = new int[SEGMENTS];
 
   private final Searches nextPuts = new Searches();
+  private volatile Tables tables;
   private long heapBytes;
   private long limitBytes = Long.MAX_VALUE;
   private int nextToDrop;
@@ -126,6 +138,7 @@ public final class NumberCache {
   public NumberCache(Currency currency) {
     this.currency = currency;
     Arrays.fill(segments, Segment.EMPTY);
+    tables = Tables.of(segments);
   }
 
   /**
@@ -156,18 +169,20 @@ public final class NumberCache {
    * lie between two of these reads, the more of them overlap.
    */
   public void warm(Searches searches) {
-    long[][] tables = searches.tables;
+    Tables now = tables;
+    long[][] words = now.words;
+    long[] lows = searches.lows;
     int[] firstSlots = searches.firstSlots;
-    for (int search = 0; search < searches.count; search++) {
-      long low = searches.lows[search];
-      Segment segment = segments[segmentOf(low)];
-      tables[search] = segment.words;
-      firstSlots[search] = segment.first(low);
+    int count = searches.count;
+    for (int search = 0; search < count; search++) {
+      firstSlots[search] = firstSlot(lows[search], now.slots[segmentOf(lows[search])]);
     }
     long sum = 0;
-    for (int search = 0; search < searches.count; search++) {
-      sum += tables[search][firstSlots[search]] + tables[search][firstSlots[search] + LINE_WORDS];
+    for (int search = 0; search < count; search++) {
+      long[] table = words[segmentOf(lows[search])];
+      sum += table[firstSlots[search]] + table[firstSlots[search] + LINE_WORDS];
     }
+    searches.tables = words;
     searches.warmed = sum;
   }
 
@@ -180,7 +195,7 @@ public final class NumberCache {
     for (int search = 0; search < searches.count; search++) {
       long low = searches.lows[search];
       long high = searches.highs[search];
-      long[] words = searches.tables[search];
+      long[] words = searches.tables[segmentOf(low)];
       int at = searches.firstSlots[search];
       long entryA = words[at + ENTRY];
       long topA = words[at + TOP];
@@ -200,7 +215,7 @@ public final class NumberCache {
     }
     long sum = 0;
     for (int index = 0; index < longer; index++) {
-      long[] words = searches.tables[searches.longer[index]];
+      long[] words = searches.tables[segmentOf(searches.lows[searches.longer[index]])];
       int at = searches.firstSlots[searches.longer[index]];
       sum += words[Math.min(at + 2 * LINE_WORDS, words.length - 1)];
     }
@@ -332,6 +347,7 @@ public final class NumberCache {
   private void replace(int index, Segment segment, int count) {
     heapBytes += segment.bytes() - segments[index].bytes();
     segments[index] = segment;
+    tables = Tables.of(segments);
     counts[index] = count;
     refusalsLeft[index] = 0;
   }
@@ -343,6 +359,10 @@ public final class NumberCache {
 
   private static long top(long high, int home) {
     return high >>> Integer.SIZE << Integer.SIZE | Integer.toUnsignedLong(home);
+  }
+
+  private static int firstSlot(long low, int slots) {
+    return SLOT_WORDS * (int) (((low >>> Integer.SIZE) * slots) >>> Integer.SIZE);
   }
 
   private static int segmentOf(long low) {

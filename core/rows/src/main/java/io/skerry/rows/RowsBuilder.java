@@ -35,6 +35,7 @@ public final class RowsBuilder {
   private int[] schemaIndexes = new int[16];
   private long[] entries = new long[16];
   private Schema[] schemas = new Schema[16];
+  private int[] schemaBytes = new int[16];
   private int count;
   private int schemaCount;
   private int points;
@@ -147,28 +148,45 @@ public final class RowsBuilder {
     key.entry = known.entry;
   }
 
-  /**
-   * Adds a row of one float, whose key is as in {@link #addSentKey} and is shared with no other. A
-   * new key must follow.
-   */
-  public void addSample(
-      Searches found, int search, int offset, int length, Schema schema, long nanos, long bits) {
-    int values = bodies.size();
-    int end = Values.putSentBits(bodies.reserve(Values.MAX_NUMBER_BYTES), values, bits);
-    long entry = found.entry(search);
-    long high = (found.high(search) & Digests.HASH_MASK) | NumberCache.keyLength(entry);
-    putRow(
-        found.low(search),
-        high,
-        entry,
-        word(offset, found.home(search)),
-        length,
-        schema,
-        nanos,
-        end - values);
-    sentBytes += length;
-    points++;
+  /** Adds some of the samples, as rows. A new key must follow. Returns the size of their keys. */
+  public int addSamples(Samples samples, int from, int to) {
+    Searches keys = samples.keys;
+    makeRoom(to - from);
+    byte[] values = bodies.reserve(Values.MAX_NUMBER_BYTES * (to - from));
+    long[] out = words;
+    int first = RoutedRows.WORDS * (count - from);
+    int keyBytes = 0;
+    for (int sample = from; sample < to; sample++) {
+      int at = first + RoutedRows.WORDS * sample;
+      int keyLength = NumberCache.keyLength(keys.entries[sample]);
+      out[at + RoutedRows.LOW] = keys.lows[sample];
+      out[at + RoutedRows.HIGH] = (keys.highs[sample] & Digests.HASH_MASK) | keyLength;
+      out[at + RoutedRows.NANOS] = samples.nanos[sample];
+      out[at + RoutedRows.TEXT] = word(samples.keyStarts[sample], keys.homes[sample]);
+      keyBytes += keyLength;
+    }
+    int end = bodies.size();
+    int allSent = 0;
+    for (int sample = from; sample < to; sample++) {
+      int offset = end;
+      int sent = samples.keyEnds[sample] - samples.keyStarts[sample];
+      end = Values.putSentBits(values, offset, samples.valueBits[sample]);
+      out[first + RoutedRows.WORDS * sample + RoutedRows.VALUES] =
+          word(offset, (end - offset) << Rows.KEY_BITS | sent);
+      allSent += sent;
+    }
+    for (int sample = from; sample < to; sample++) {
+      namesBytes += RoutedRows.FRAMING_BYTES + schemaBytes[samples.schemas[sample]];
+    }
+    System.arraycopy(keys.entries, from, entries, count, to - from);
+    System.arraycopy(samples.schemas, from, schemaIndexes, count, to - from);
+    bytes += (long) Rows.HEADER_BYTES * (to - from) + keyBytes + end - bodies.size();
+    bodies.setSize(end);
+    sentBytes += allSent;
+    count += to - from;
+    points += to - from;
     rowsOfKey = 0;
+    return keyBytes;
   }
 
   /** The digest of the key that was added last. */
@@ -178,43 +196,32 @@ public final class RowsBuilder {
 
   /** Takes in the values that were written at {@link #end}, as a row with the last key. */
   public void addRow(Schema schema, int values, long nanos, int length) {
-    long high = key.high | (rowsOfKey++ > 0 ? RoutedRows.SHARES_KEY : 0);
-    putRow(
-        key.low,
-        high,
-        key.entry,
-        word(textOffset, key.partition),
-        sentLength,
-        schema,
-        nanos,
-        length);
-    points += values;
-  }
-
-  private void putRow(
-      long low, long high, long entry, long text, int sent, Schema schema, long nanos, int length) {
-    if (count == schemaIndexes.length) {
-      resize(count + (count < KEPT_ROWS ? count : count / 4));
-    }
+    makeRoom(1);
+    boolean shared = rowsOfKey++ > 0;
     int offset = bodies.size();
     long[] out = words;
     int at = RoutedRows.WORDS * count;
-    out[at + RoutedRows.LOW] = low;
-    out[at + RoutedRows.HIGH] = high;
+    out[at + RoutedRows.LOW] = key.low;
+    out[at + RoutedRows.HIGH] = key.high | (shared ? RoutedRows.SHARES_KEY : 0);
     out[at + RoutedRows.NANOS] = nanos;
-    out[at + RoutedRows.TEXT] = text;
-    out[at + RoutedRows.VALUES] = word(offset, length << Rows.KEY_BITS | sent);
-    entries[count] = entry;
+    out[at + RoutedRows.TEXT] = word(textOffset, key.partition);
+    out[at + RoutedRows.VALUES] = word(offset, length << Rows.KEY_BITS | sentLength);
+    entries[count] = key.entry;
     schemaIndexes[count++] = indexOf(schema);
     bodies.setSize(offset + length);
-    bytes +=
-        RoutedRows.bytes(
-            (int) high & Rows.MAX_KEY_BYTES, (high & RoutedRows.SHARES_KEY) != 0, length);
+    points += values;
+    bytes += RoutedRows.bytes(key.length(), shared, length);
     namesBytes += RoutedRows.FRAMING_BYTES + schema.bytes().length();
   }
 
   private static long word(int high, int low) {
     return (long) high << Integer.SIZE | Integer.toUnsignedLong(low);
+  }
+
+  private void makeRoom(int rows) {
+    if (count + rows > schemaIndexes.length) {
+      resize(count + Math.max(rows, count < KEPT_ROWS ? count : count / 4));
+    }
   }
 
   private void resize(int rows) {
@@ -223,7 +230,8 @@ public final class RowsBuilder {
     entries = Arrays.copyOf(entries, rows);
   }
 
-  private int indexOf(Schema schema) {
+  /** A schema's place among those of the rows. A row must come to have it. */
+  public int indexOf(Schema schema) {
     int slot = schema.hashCode() & (SCHEMA_SLOTS - 1);
     int index = schemaSlots[slot];
     if (index < schemaCount && schema.equals(schemas[index])) {
@@ -231,8 +239,10 @@ public final class RowsBuilder {
     }
     if (schemaCount == schemas.length) {
       schemas = Arrays.copyOf(schemas, 2 * schemaCount);
+      schemaBytes = Arrays.copyOf(schemaBytes, 2 * schemaCount);
     }
     schemas[schemaCount] = schema;
+    schemaBytes[schemaCount] = schema.bytes().length();
     schemaHeapBytes += RoutedRows.HEAP_PER_SCHEMA + schema.bytes().length();
     schemaSlots[slot] = schemaCount;
     return schemaCount++;

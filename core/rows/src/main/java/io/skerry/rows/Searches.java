@@ -1,7 +1,5 @@
 package io.skerry.rows;
 
-import java.util.Arrays;
-
 /**
  * Texts that one thread looks up in a {@link NumberCache} together. A search that misses the
  * processor's cache by itself takes ten times as long as one whose miss overlaps with others.
@@ -10,14 +8,17 @@ public final class Searches {
   /** What so many searches fetch fits the first-level cache. */
   public static final int COUNT_MAX = 128;
 
+  private static final long[][] NO_TABLES = {};
+
   final long[] lows = new long[COUNT_MAX];
   final long[] highs = new long[COUNT_MAX];
   final long[] entries = new long[COUNT_MAX];
   final int[] homes = new int[COUNT_MAX];
 
-  // Where each search begins.
-  final long[][] tables = new long[COUNT_MAX][];
+  /** Where each search begins, in the tables as they then were. */
   final int[] firstSlots = new int[COUNT_MAX];
+
+  long[][] tables = NO_TABLES;
 
   /** The searches that their first slots did not end. */
   final int[] longer = new int[COUNT_MAX];
@@ -33,7 +34,7 @@ public final class Searches {
 
   /** An idle thread must not keep alive what a cache has dropped. */
   void forgetTables() {
-    Arrays.fill(tables, 0, count, null);
+    tables = NO_TABLES;
   }
 
   /** Takes the halves of a text's hash, and returns the search's index. */

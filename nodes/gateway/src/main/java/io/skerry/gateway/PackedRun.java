@@ -85,6 +85,10 @@ final class PackedRun {
     return tail == NO_TAIL ? NO_SCHEMA | NO_KEY : Bytes.getLong(tails, tail + Long.BYTES * index);
   }
 
+  static boolean fitsHead(int valuesBytes) {
+    return valuesBytes > 0 && valuesBytes <= SHORT_BYTES;
+  }
+
   /** Makes a whole run of one row. Its values must be followed by slack. */
   static void putShort(
       long[] heads, int head, long numbers, long nanos, byte[] values, int offset, int length) {

@@ -213,14 +213,17 @@ public final class Packer {
     int count = rows.count();
     int run = 0;
     for (int first = 0, end; first < count; first = end, run++) {
+      if (order.length == 0) {
+        int lone = addLoneRows(rows, first, run, runs, heads);
+        first += lone;
+        run += lone;
+      }
       int row = PackedRows.row(order, first);
       int weight = rows.weight(row);
       for (end = first + 1; end < count && joins(row, PackedRows.row(order, end)); end++) {
         weight += rows.weight(PackedRows.row(order, end));
       }
-      runs[RUN_INTS * run + PackedRows.FIRST_PLACE] = first;
-      runs[RUN_INTS * run + PackedRows.REGION] = regions[row];
-      runs[RUN_INTS * run + PackedRows.WEIGHT] = weight;
+      putRun(runs, run, first, regions[row], weight);
 
       int head = HEAD_WORDS * run;
       int valuesBytes = rows.valuesLength(row);
@@ -229,7 +232,7 @@ public final class Packer {
         for (int place = first; place < end; place++) {
           tails.writeLong(rowNumbers[PackedRows.row(order, place)]);
         }
-      } else if (end == first + 1 && valuesBytes > 0 && valuesBytes <= PackedRun.SHORT_BYTES) {
+      } else if (end == first + 1 && PackedRun.fitsHead(valuesBytes)) {
         PackedRun.putShort(
             heads,
             head,
@@ -244,6 +247,42 @@ public final class Packer {
       }
     }
     runs[RUN_INTS * run + PackedRows.FIRST_PLACE] = count;
+  }
+
+  /**
+   * Makes a short run of each row for as long as it can, as with shuffled samples, but never of the
+   * last. Returns how many. The loop has no calls, so it keeps its state in registers.
+   */
+  private int addLoneRows(RoutedRows rows, int first, int firstRun, int[] runs, long[] heads) {
+    int[] regions = this.regions;
+    long[] numbers = rowNumbers;
+    byte[] bodies = rows.bodies();
+    int row = first;
+    for (int last = rows.count() - 1; row < last; row++) {
+      int valuesBytes = rows.valuesLength(row);
+      if (regions[row] == regions[row + 1]
+          || numbers[row] < 0
+          || !PackedRun.fitsHead(valuesBytes)) {
+        break;
+      }
+      int run = firstRun + row - first;
+      putRun(runs, run, row, regions[row], rows.weight(row));
+      PackedRun.putShort(
+          heads,
+          HEAD_WORDS * run,
+          numbers[row],
+          rows.nanos(row),
+          bodies,
+          rows.valuesOffset(row),
+          valuesBytes);
+    }
+    return row - first;
+  }
+
+  private static void putRun(int[] runs, int run, int firstPlace, int region, int weight) {
+    runs[RUN_INTS * run + PackedRows.FIRST_PLACE] = firstPlace;
+    runs[RUN_INTS * run + PackedRows.REGION] = region;
+    runs[RUN_INTS * run + PackedRows.WEIGHT] = weight;
   }
 
   private boolean joins(int row, int other) {

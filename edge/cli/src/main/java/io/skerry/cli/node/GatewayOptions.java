@@ -134,6 +134,15 @@ public final class GatewayOptions implements RoleOptions {
     return queryMemory != null ? queryMemory.bytes() : sharedBytes(heapBytes) / 4;
   }
 
+  /**
+   * The budgets whose unused memory keys' numbers may have: their own, and those of queries,
+   * unanswered writes, the parsers' queues and writes that wait for a count of series. A backlog
+   * must not drop numbers while there is room, since that makes each row four times as dear.
+   */
+  long lentToNumbersBytes(long heapBytes) {
+    return Math.min(2 * bufferBytes() + queryBytes(heapBytes), heapBytes / 2);
+  }
+
   long bufferBytes() {
     return buffer != null ? buffer.bytes() : (long) (share * wantedBufferBytes());
   }
@@ -214,9 +223,9 @@ public final class GatewayOptions implements RoleOptions {
     ReadApi readApi = new ReadApi(context, gateway.controlLink(), gateway.log(), reads);
     readApi.giveWayTo(writeApi::refusesLiveWrites);
     routes.addAll(readApi.routes());
-    // The other half is for arriving requests, parsers and the collector.
-    long halfOfHeap = sharedBytes(Runtime.getRuntime().maxMemory()) / 2;
-    gateway.fitNumbersInto(() -> halfOfHeap - readApi.usedBytes() - writeApi.queuedBytes());
+    long lentBytes = lentToNumbersBytes(Runtime.getRuntime().maxMemory());
+    gateway.fitNumbersInto(
+        () -> lentBytes - readApi.usedBytes() - writeApi.queuedBytes() - limiter.heldBytes());
     routes.addAll(new RulesApi(rulesUrl).routes());
     routes.addAll(new AdminApi(context, gateway.controlLink(), readApi, limiter).routes());
     routes.addAll(new OtlpApi(context, gateway.controlLink()).routes());

@@ -75,6 +75,14 @@ class JvmOptionsTest {
   }
 
   @Test
+  void aFullBacklogOfWritesAndQueriesLeavesKeysNumbersMostOfTheirMemory() {
+    var gateway = new GatewayOptions();
+    long heap = gateway.fullHeapBytes();
+    long backlog = gateway.bufferBytes() * 5 / 4 + gateway.queryBytes(heap);
+    assertThat(gateway.lentToNumbersBytes(heap) - backlog).isEqualTo(384 << 20);
+  }
+
+  @Test
   void aGatewaysDefaultBudgetsFitAnyHeapThatItGets() {
     for (long mib = 512; mib <= 8192; mib += 64) {
       var jvm = new JvmOptions();

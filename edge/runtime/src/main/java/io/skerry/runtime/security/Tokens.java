@@ -90,9 +90,10 @@ public final class Tokens {
 
   /** A header has a character for each byte. Browsers send Latin-1 there, and curl sends UTF-8. */
   private static List<byte[]> encodings(String text) {
-    return text.chars().allMatch(character -> character <= 0xFF)
-        ? List.of(text.getBytes(UTF_8), text.getBytes(ISO_8859_1))
-        : List.of(text.getBytes(UTF_8));
+    byte[] utf8 = text.getBytes(UTF_8);
+    return utf8.length > text.length() && text.chars().allMatch(character -> character <= 0xFF)
+        ? List.of(utf8, text.getBytes(ISO_8859_1))
+        : List.of(utf8);
   }
 
   /** What may be the token. InfluxDB 1 sends {@code Token user:password}. */

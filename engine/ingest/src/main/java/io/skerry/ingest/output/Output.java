@@ -11,8 +11,8 @@ import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
 import io.skerry.rows.Rows;
 import io.skerry.rows.RowsBuilder;
+import io.skerry.rows.Samples;
 import io.skerry.rows.Schema;
-import io.skerry.rows.Searches;
 import io.skerry.rows.Values;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -136,11 +136,16 @@ public final class Output {
     rows.addSentKey(offset, length, known);
   }
 
-  /** See {@link RowsBuilder#addSample}. After a few of these comes {@link #checkLimits}. */
-  public void addSample(
-      Searches found, int search, int offset, int length, Schema schema, long nanos, long bits) {
-    rows.addSample(found, search, offset, length, schema, nanos, bits);
-    rowCount++;
+  /** See {@link RowsBuilder#indexOf}. */
+  public int indexOf(Schema schema) {
+    return rows.indexOf(schema);
+  }
+
+  /** See {@link RowsBuilder#addSamples}. */
+  public void addSamples(Samples samples, int from, int to) {
+    effort.spell(rows.addSamples(samples, from, to));
+    rowCount += to - from;
+    checkLimits();
   }
 
   public KeyDigest lastKey() {
@@ -168,7 +173,7 @@ public final class Output {
     checkLimits();
   }
 
-  public void checkLimits() {
+  private void checkLimits() {
     int spelledMax = mayBeDivided ? Limits.SPELLED_BYTES : rowsBytesMax;
     if (mayBeDivided && rows.heapBytes() > rowsBytesMax) {
       throw BodyException.overLimit("the memory for the request's rows", rowsBytesMax, "bytes");

@@ -9,6 +9,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Digests;
 import io.skerry.rows.KeyDigest;
 import io.skerry.rows.NumberCache;
+import io.skerry.rows.Samples;
 import io.skerry.rows.Searches;
 
 /**
@@ -51,14 +52,16 @@ final class PlainSeries {
   private NumberCache known = new NumberCache((_, _) -> false);
   private byte[] text = Slice.EMPTY.array();
 
+  /** Of each series, the search for its labels and where those are. The rest is for its writer. */
+  final Samples columns = new Samples();
+
+  private final Searches keys = columns.keys;
+
   // For each series, where its fields, its other labels and its sample start, and where it ends.
   private final int[] starts = new int[RUN_MAX];
-  private final int[] labels = new int[RUN_MAX];
-  private final int[] samples = new int[RUN_MAX];
+  private final int[] labels = columns.keyStarts;
+  private final int[] samples = columns.keyEnds;
   private final int[] ends = new int[RUN_MAX];
-
-  /** One for each series. */
-  final Searches keys = new Searches();
 
   private final long[] hash = new long[Digests.WORDS];
   private final long[] contextHash = new long[Digests.WORDS];
@@ -132,13 +135,17 @@ final class PlainSeries {
     return isKnown(series);
   }
 
-  /** Whether its labels are known, and both of its neighbours in the run have others. */
-  boolean isLoneAndKnown(int series) {
-    return series > 0
+  /** The next series whose labels are not known, or may be those of a neighbour. */
+  int endOfLone(int first) {
+    int series = first;
+    while (series > 0
         && series < keys.count() - 1
         && keys.low(series) != keys.low(series - 1)
         && keys.low(series) != keys.low(series + 1)
-        && isKnown(series);
+        && isKnown(series)) {
+      series++;
+    }
+    return series;
   }
 
   /** A key that had the first partition may have another by now. */

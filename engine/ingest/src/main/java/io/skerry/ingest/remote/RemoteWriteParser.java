@@ -129,9 +129,15 @@ public final class RemoteWriteParser {
   /** Reads some {@link PlainSeries}, and says whether there were any. */
   private boolean readPlainRun(int end) {
     int count = run.scan(in.position, end);
-    for (int index = 0; index < count; index++) {
-      if ((run.isLoneAndKnown(index) && series.addLone(run, index))
-          || (run.find(index, knownKey) && series.addKnown(run, index, knownKey))) {
+    for (int index = 0, loneEnd = 0; index < count; index++) {
+      // The last series is never lone.
+      loneEnd = index < loneEnd ? loneEnd : run.endOfLone(index);
+      if (index < loneEnd) {
+        int next = series.addLone(run, index, loneEnd);
+        number += next - index;
+        index = next;
+      }
+      if (run.find(index, knownKey) && series.addKnown(run, index, knownKey)) {
         number++;
       } else {
         in.position = run.start(index);
@@ -142,7 +148,6 @@ public final class RemoteWriteParser {
     }
     if (count > 0) {
       in.position = run.end(count - 1);
-      output.checkLimits();
     }
     return count > 0;
   }

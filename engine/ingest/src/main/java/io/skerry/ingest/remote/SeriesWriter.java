@@ -9,7 +9,7 @@ import io.skerry.ingest.names.TokenTree;
 import io.skerry.ingest.output.Output;
 import io.skerry.ingest.request.Limits;
 import io.skerry.rows.KeyDigest;
-import io.skerry.rows.NumberCache;
+import io.skerry.rows.Samples;
 import io.skerry.rows.Schema;
 import io.skerry.rows.Values;
 import org.jspecify.annotations.Nullable;
@@ -82,30 +82,35 @@ final class SeriesWriter {
     return true;
   }
 
-  /** The same for one that can share no row, as with shuffled samples. It is much quicker. */
-  boolean addLone(PlainSeries run, int series) {
-    long timestamp = run.millis(series) * NANOS_PER_MILLI;
-    int sent = run.labels(series);
-    int metric = run.metric(series);
-    if (output.mayBeUntimely(timestamp) || !RecentMetrics.takes(sent - metric)) {
-      return false;
-    }
+  /**
+   * The same for neighbours that can share no row, as with shuffled samples. It is much quicker.
+   * Returns the first series that it did not add.
+   */
+  int addLone(PlainSeries run, int first, int end) {
     closeRow();
-    Schema schema = recent.find(text, metric, sent - metric);
-    if (schema == null && (schema = learnMetric(metric, sent - metric)) == null) {
-      return false;
+    Samples columns = run.columns;
+    int timely = first;
+    for (; timely < end; timely++) {
+      long timestamp = run.millis(timely) * NANOS_PER_MILLI;
+      if (output.mayBeUntimely(timestamp)) {
+        break;
+      }
+      columns.nanos[timely] = timestamp;
+      columns.valueBits[timely] = run.valueBits(timely);
+    }
+    int named = first;
+    for (; named < timely; named++) {
+      int metric = run.metric(named);
+      int length = run.labels(named) - metric;
+      Schema schema = RecentMetrics.takes(length) ? recent.find(text, metric, length) : null;
+      if (schema == null && (schema = learnMetric(metric, length)) == null) {
+        break;
+      }
+      columns.schemas[named] = output.indexOf(schema);
     }
     key.forgetCopied();
-    output.effort().spell(NumberCache.keyLength(run.keys.entry(series)));
-    output.addSample(
-        run.keys,
-        series,
-        sent,
-        run.sample(series) - sent,
-        schema,
-        timestamp,
-        run.valueBits(series));
-    return true;
+    output.addSamples(columns, first, named);
+    return named;
   }
 
   /** Null if the name is bad. */
@@ -117,7 +122,9 @@ final class SeriesWriter {
       return null;
     }
     Schema schema = schemaOf(name);
-    recent.add(schema);
+    if (RecentMetrics.takes(length)) {
+      recent.add(schema);
+    }
     return schema;
   }
 

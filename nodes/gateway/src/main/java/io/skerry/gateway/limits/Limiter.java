@@ -54,6 +54,11 @@ public final class Limiter {
     tokens.forEach(ledger::account);
   }
 
+  /** The memory of writes whose new series are being counted. */
+  public long heldBytes() {
+    return checks.waitingBytes() + claims.heldBytes();
+  }
+
   public TokenUsage usage(String token) {
     return ledger.account(token).usage(loop.nowNanos());
   }
@@ -89,7 +94,7 @@ public final class Limiter {
     Charged write = new Charged(account, rows, sender);
     if (!account.newSeries.isSet()) {
       gateway.write(packed, arrivedNanos, write);
-    } else if (checks.waitingBytes() + claims.heldBytes() >= gateway.settings().memoryBytes() / 4) {
+    } else if (heldBytes() >= gateway.settings().memoryBytes() / 4) {
       write.onResult(new WriteResult.Refused("too many writes wait for a count of new series"));
     } else {
       count(rows, write, arrivedNanos);
