@@ -407,7 +407,7 @@ public final class RegionCost {
       long[] began = begin();
       FileInfo file = store.flush(live.freeze(), number + "-" + files.size());
       end(began, points, "flushing: a point");
-      files.add(file.withSerial(files.size()));
+      files.add(file.withSerial(files.size()).withTable(table.id()));
       if (files.size() > 1) {
         bufferBytes += live.memoryBytes();
         fileBytes += file.bytes();

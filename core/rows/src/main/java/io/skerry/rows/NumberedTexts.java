@@ -220,6 +220,24 @@ public final class NumberedTexts {
     return 0;
   }
 
+  /** The same for a text that it has for sure. Only texts whose hashes collide are compared. */
+  public int findPresent(Slice text) {
+    int hash = hasher.shortHash(text);
+    int known = count;
+    int[] all = slots;
+    int found = ABSENT;
+    for (int at = home(hash, all), slot; (slot = all[at]) != 0; at = next(at, all)) {
+      int number = (slot & NUMBER_MASK) - 1;
+      if (hasByteOf(slot, hash) && number < known && hashOf(number) == hash) {
+        if (found != ABSENT) {
+          return find(hash, text);
+        }
+        found = number;
+      }
+    }
+    return found;
+  }
+
   int find(int hash, Slice text) {
     int known = count;
     int[] all = slots;

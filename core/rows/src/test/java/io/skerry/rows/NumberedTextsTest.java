@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class NumberedTextsTest {
@@ -47,6 +48,16 @@ class NumberedTextsTest {
             assertThat(labels.contains(new Slice(key, at, end - at))).isTrue();
           }
         });
+  }
+
+  @Test
+  void presentTextsAreFoundThoughTheirHashesCollide() {
+    List<Slice> keys =
+        IntStream.range(0, 300_000).mapToObj(n -> Keys.encode(Map.of("k", "v" + n))).toList();
+    keys.forEach(table::intern);
+    assertThat(keys.stream().mapToInt(table::hashOf).distinct().count()).isLessThan(keys.size());
+    assertThat(keys.stream().mapToInt(table::findPresent).toArray())
+        .isEqualTo(IntStream.range(0, keys.size()).toArray());
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.skerry.rows.Keys;
 import io.skerry.rows.Schema;
 import io.skerry.rows.Spellings;
 import io.skerry.series.Floats;
+import io.skerry.series.FloatsTaker;
 import io.skerry.series.GroupedValues;
 import io.skerry.series.Grouper;
 import io.skerry.series.Labels;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -115,7 +117,8 @@ final class RecentReadsTest {
         live = new WriteBuffer(table, 0, new Spellings());
       }
       if (!frozen.isEmpty() && random.nextInt(3) == 0) {
-        files.add(store.flush(frozen.removeFirst(), "f" + files.size()));
+        FileInfo file = store.flush(frozen.removeFirst(), "f" + files.size());
+        files.add(isAwkward ? file : file.withTable(table.id()));
       }
       moments.add(new Moment(view(), model.copy(), 100L * step));
       for (int read = random.nextInt(4); read > 0; read--) {
@@ -184,6 +187,11 @@ final class RecentReadsTest {
     var fromInstant = Model.read(moment.view, range.withFirstInstant(instant), new PromQl());
     assertThat(needed(fromInstant, instant)).isEqualTo(needed(expected, instant));
 
+    assertThat(
+            lastByZone(
+                moment.view.open(range.withFirstInstant(instant), new PromQl()),
+                () -> random.nextInt(10) == 0))
+        .containsExactlyInAnyOrderElementsOf(zonesAndLastValues(needed(expected, max)));
     checkFloats(moment.view, range);
     checkFloats(moment.view, range.withFirstInstant(instant));
 
@@ -191,10 +199,53 @@ final class RecentReadsTest {
     assertThat(needed(Model.read(moment.view, latest, new PromQl()), max))
         .isEqualTo(needed(expected, max));
     assertThat(latestByZone(moment.view.open(latest, new PromQl()), random))
-        .containsExactlyInAnyOrderElementsOf(
-            needed(expected, max).entrySet().stream()
-                .map(each -> zoneOf(each.getKey()) + " " + asFloat(each.getValue().lastEntry()))
-                .toList());
+        .containsExactlyInAnyOrderElementsOf(zonesAndLastValues(needed(expected, max)));
+  }
+
+  private static List<String> zonesAndLastValues(Map<Labels, NavigableMap<Long, Object>> all) {
+    return all.entrySet().stream()
+        .map(each -> zoneOf(each.getKey()) + " " + asFloat(each.getValue().lastEntry()))
+        .toList();
+  }
+
+  /** Reads as an aggregation of ranges does: several series at once, and between those one. */
+  private static List<String> lastByZone(SeriesCursor series, BooleanSupplier isFull) {
+    var grouper = new ByZone();
+    List<String> found = new ArrayList<>();
+    var taker =
+        new FloatsTaker() {
+          private double last;
+
+          @Override
+          public boolean isFull() {
+            return isFull.getAsBoolean();
+          }
+
+          @Override
+          public boolean take(Floats points) {
+            last = points.values()[points.size() - 1];
+            return true;
+          }
+
+          @Override
+          public void onGroup(int group) {
+            found.add(group + " " + last);
+          }
+        };
+    for (series.nextFloats(grouper, taker); series.next(); series.nextFloats(grouper, taker)) {
+      addLast(series, grouper, found);
+    }
+    return found;
+  }
+
+  private static void addLast(SeriesCursor series, Grouper grouper, List<String> found) {
+    Points points = series.points();
+    for (int at = points.size() - 1; at >= 0; at--) {
+      if (points.kinds()[at] != Points.STRING) {
+        found.add(series.group(grouper) + " " + points.number(at));
+        return;
+      }
+    }
   }
 
   /** PromQL reads floats where a cursor has them, and those are gathered in another way. */
@@ -252,12 +303,8 @@ final class RecentReadsTest {
         wideReads += together > 0 ? 1 : 0;
         return found;
       }
-      Points points = count == 0 ? series.points() : new Points();
-      for (int at = points.size() - 1; at >= 0; at--) {
-        if (points.kinds()[at] != Points.STRING) {
-          found.add(series.group(grouper) + " " + points.number(at));
-          break;
-        }
+      if (count == 0) {
+        addLast(series, grouper, found);
       }
     }
   }
@@ -311,6 +358,44 @@ final class RecentReadsTest {
       files.add(store.flush(live.freeze(), "f" + round));
       live = new WriteBuffer(table, 0, new Spellings());
     }
+  }
+
+  @Test
+  void olderFilesWhoseListsDoNotFitInTheCacheAreNotReadAgain() throws IOException {
+    int devices = 5000;
+    int rounds = 12;
+    // A file's list takes 145 kB.
+    store = fixtures.start(LsmSettings.defaults().withMemoryCacheBytes(600 << 10));
+    Model model = new Model();
+    for (int round = 0; round <= rounds; round++) {
+      var batch = new BatchBuilder();
+      // Ten devices fall silent in each round.
+      for (int device = 10 * round; device < devices; device++) {
+        batch.point("a", labels(device), round + 1, (long) device + round);
+        Labels.Builder series = Labels.builder().set(Labels.METRIC_NAME, "a");
+        labels(device).forEach(series::set);
+        model.put(series.build(), round + 1, (long) device + round);
+      }
+      live.append(batch.build());
+      if (round < rounds) {
+        files.add(store.flush(live.freeze(), "f" + round).withTable(table.id()));
+        live = new WriteBuffer(table, 0, new Spellings());
+      }
+    }
+    var range = new Selection(List.of(Matcher.metric("a")), 0, 20, Selection.Need.ALL_POINTS);
+    var expected = needed(model.expected(range), 15);
+
+    int opens = 0;
+    for (int read = 0; read < 6; read++) {
+      opens = read == 4 ? fixtures.diskOpens.get() : opens;
+      Selection selection =
+          read % 2 == 0 ? range.withNeed(Selection.Need.LATEST_NUMBER) : range.withFirstInstant(15);
+      assertThat(lastByZone(view().open(selection, new PromQl()), () -> false).stream().sorted())
+          .isEqualTo(zonesAndLastValues(expected).stream().sorted().toList());
+    }
+    assertThat(fixtures.diskOpens).hasValue(opens);
+    assertThat(fixtures.metrics.value("skerry_storage_wide_scans_total", "outcome", "served"))
+        .isEqualTo(6);
   }
 
   @Test

@@ -166,6 +166,7 @@ class ScanWorkTest {
             stored.index(),
             pages,
             false,
+            0,
             _ -> tableNumbers,
             (offset, reader) -> extents.computeIfAbsent(offset, _ -> reader.get()));
     Selection latest = Selection.of(Matcher.metric("kwh")).withNeed(Selection.Need.LATEST_NUMBER);

@@ -199,7 +199,7 @@ public final class FileIndex {
         return FileScan.open(
             () ->
                 new FileScan.Opened(
-                    FileIndex.this, pages, false, _ -> null, MetricExtent.Cache.NONE),
+                    FileIndex.this, pages, false, 0, _ -> null, MetricExtent.Cache.NONE),
             selection,
             guard);
       }

@@ -68,6 +68,7 @@ public final class FileScan implements SourceScan {
       FileIndex index,
       PageSource pages,
       boolean loaded,
+      long table,
       Function<KeyTable, int @Nullable []> tableNumbers,
       MetricExtent.Cache extents) {
     /** Says that most of the bytes between two offsets are about to be read. */

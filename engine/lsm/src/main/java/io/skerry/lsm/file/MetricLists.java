@@ -27,6 +27,9 @@ public final class MetricLists {
   /** Up to this fraction of a list is few, and a remnant shrinks once that much of it is. */
   private static final int FEW_DIVISOR = 4;
 
+  /** A smaller remnant stays, since readers differ a little and would list the file in turns. */
+  private static final int SMALL_DIVISOR = 8;
+
   private final MemoryCache memory;
   private final Map<Slice, Slot<MetricOutline>> outlines = new ConcurrentHashMap<>();
   private final Map<Slice, Slot<MetricSeries>> wholes = new ConcurrentHashMap<>();
@@ -137,7 +140,10 @@ public final class MetricLists {
       MetricSeries remnant = outline.remnant();
       int open = outline.countOpen(closed);
       if (open <= remnant.count && remnant.countOpen(closed) == open) {
-        boolean shrinks = open > 0 && open < remnant.count / FEW_DIVISOR;
+        boolean shrinks =
+            remnant.count > outline.count() / SMALL_DIVISOR
+                && open > 0
+                && open < remnant.count / FEW_DIVISOR;
         return shrinks ? keepRemnant(remnant.only(key -> isOpen(closed, key))) : remnant;
       }
       boolean isFew = open <= outline.count() / FEW_DIVISOR;

@@ -18,6 +18,7 @@ final class TableNumbers {
     if (known == null) {
       return false;
     }
+    boolean hasAll = table.id() != 0 && table.id() == file.table();
     int unknown = 0;
     for (int at = 0; at < count; at++) {
       int found = known[numbers[at]] - 1;
@@ -27,7 +28,8 @@ final class TableNumbers {
           file.willRead(blocks[0], blocks[blocks.length - 1] + 1);
         }
         StringCursor key = keys.key(numbers[at]);
-        found = table.texts().tryFind(new Slice(key.bytes(), 0, key.length()));
+        var text = new Slice(key.bytes(), 0, key.length());
+        found = hasAll ? table.texts().findPresent(text) : table.texts().tryFind(text);
         known[numbers[at]] = found + 1;
       }
       if (found < 0 || found >= table.count()) {

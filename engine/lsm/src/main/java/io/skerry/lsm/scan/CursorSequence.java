@@ -2,6 +2,7 @@ package io.skerry.lsm.scan;
 
 import io.skerry.series.Bucket;
 import io.skerry.series.Floats;
+import io.skerry.series.FloatsTaker;
 import io.skerry.series.GroupedValues;
 import io.skerry.series.Grouper;
 import io.skerry.series.Points;
@@ -40,6 +41,11 @@ public final class CursorSequence implements SeriesCursor {
   @Override
   public int nextLatest(Grouper grouper, GroupedValues into) {
     return current.nextLatest(grouper, into);
+  }
+
+  @Override
+  public void nextFloats(Grouper grouper, FloatsTaker taker) {
+    current.nextFloats(grouper, taker);
   }
 
   private boolean turnToMarked() {

@@ -24,6 +24,7 @@ public final class LabelMemo {
   private static final int HEAP_PER_SLOT = Long.BYTES + Integer.BYTES;
 
   private static final int SLOTS_PER_KEY = 4;
+  private static final int KEYS_PER_CACHE_LINE = 32;
   private static final char[] NO_COLUMN = {};
 
   private final NumberedTexts texts;
@@ -48,12 +49,17 @@ public final class LabelMemo {
   /** Zero for one label. */
   private final int minorCount;
 
+  /** A scan meets keys in no order, so the columns are first pulled into the processor's cache. */
+  @SuppressWarnings("unused")
+  private final int touched;
+
   /** For a scan of so many of a table's keys. Null if it would not pay. */
   public static @Nullable LabelMemo of(
       KeyTable table, List<byte[]> labels, int keyCount, ScanGuard guard) {
-    if (keyCount < KEYS_MIN
-        || table.count() > (long) TEXTS_PER_KEY_MAX * keyCount
-        || !guard.indexesLabels()) {
+    if (!labels.isEmpty()
+        && (keyCount < KEYS_MIN
+            || table.count() > (long) TEXTS_PER_KEY_MAX * keyCount
+            || !guard.indexesLabels())) {
       return null;
     }
     List<byte[]> names = inOrderOfKeys(labels);
@@ -100,6 +106,13 @@ public final class LabelMemo {
     major = isUsual ? columns[0].ofKey() : null;
     minor = isUsual ? columns[columns.length - 1].ofKey() : NO_COLUMN;
     minorCount = columns.length == 2 ? columns[1].valueCount() : 0;
+    int sum = 0;
+    for (LabelColumns.Values column : columns) {
+      for (int key = 0; key < column.size(); key += KEYS_PER_CACHE_LINE) {
+        sum += column.ofKey()[key];
+      }
+    }
+    touched = sum;
   }
 
   /** What it has reserved. */

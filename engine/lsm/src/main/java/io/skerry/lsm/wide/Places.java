@@ -21,6 +21,7 @@ final class Places {
   /** With the cursor's own arrays, and the old ones while they grow. */
   private static final int HEAP_PER_SERIES = 96;
 
+  private static final int KEYS_PER_PLACE_MAX = 16;
   private static final int KEYS_BETWEEN_CHECKS = 256;
 
   private final WideScan scan;
@@ -36,6 +37,9 @@ final class Places {
    * places, and catches up only when a key comes again.
    */
   private int[] index = {};
+
+  /** Takes over from that once so many of the table's keys have a place. */
+  private int @Nullable [] byKey;
 
   private int indexed;
   private int indexSize;
@@ -175,6 +179,21 @@ final class Places {
   }
 
   private int findPlaced(int key) {
+    if (Long.SIZE * closed.length > KEYS_PER_PLACE_MAX * count && byKey == null) {
+      return findByHash(key);
+    } else if (byKey == null) {
+      scan.guard.reserve((long) Integer.BYTES * Long.SIZE * closed.length);
+      byKey = new int[Long.SIZE * closed.length];
+      indexed = 0;
+    }
+    int[] places = byKey;
+    for (; indexed < count; indexed++) {
+      places[keys[indexed]] = indexed;
+    }
+    return places[key];
+  }
+
+  private int findByHash(int key) {
     for (; indexed < count; indexed++) {
       if (!has(closed, keys[indexed])) {
         if (2 * ++indexSize > index.length) {

@@ -6,6 +6,7 @@ import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.scan.LabelMemo;
 import io.skerry.lsm.scan.PointDecoder;
 import io.skerry.series.Floats;
+import io.skerry.series.FloatsTaker;
 import io.skerry.series.Grouper;
 import io.skerry.series.Points;
 import io.skerry.series.SeriesCursor;
@@ -70,6 +71,21 @@ abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, R
       }
     }
     return false;
+  }
+
+  @Override
+  public void nextFloats(Grouper by, FloatsTaker taker) {
+    useGrouper(by);
+    while (!taker.isFull() && hasPlaceLeft()) {
+      Floats next = readFloats(current + 1);
+      if (next == null) {
+        return;
+      }
+      current++;
+      if (next.size() > 0 && taker.take(next)) {
+        taker.onGroup(groupAt(current, by));
+      }
+    }
   }
 
   private boolean hasPlaceLeft() {

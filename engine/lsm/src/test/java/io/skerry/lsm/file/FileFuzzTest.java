@@ -71,7 +71,7 @@ final class FileFuzzTest {
           List.of("on", Double.NaN, 7).get(random.nextInt(3)));
     }
     NumberedTexts texts = new NumberedTexts(new Digests(0));
-    Inbox inbox = new Inbox(new TableKeys(texts), new Spellings());
+    Inbox inbox = new Inbox(new TableKeys(0, texts), new Spellings());
     Aliases aliases = new Aliases();
     inbox.add(aliases, aliases.number(batch.build(), texts));
     return inbox.mark().contents().toFile().content().toArray();

@@ -1,6 +1,7 @@
 package io.skerry.query.node;
 
 import io.skerry.promql.pipeline.FragmentRunner;
+import io.skerry.promql.pipeline.FragmentRunner.Taken;
 import io.skerry.promql.pipeline.Partial;
 import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.promql.pipeline.Rereading;
@@ -69,10 +70,10 @@ final class CachingCollector implements Collector {
   }
 
   @Override
-  public int acceptLatest(int filter, SeriesCursor series) {
-    int count = current().missing.acceptLatest(filter, series);
-    points += (SERIES_POINTS + 1L) * count;
-    return count;
+  public Taken acceptSeveral(int filter, SeriesCursor series) {
+    Taken taken = current().missing.acceptSeveral(filter, series);
+    points += (long) SERIES_POINTS * taken.series() + taken.points();
+    return taken;
   }
 
   @Override
