@@ -153,7 +153,7 @@ public final class StorageNode implements Node {
                 janitor,
                 keeper),
             new Failovers(loop, new Vouching(context, link, writes.gateways())),
-            new CacheWarmer(services, keeper, store::troubled),
+            new CacheWarmer(services, keeper),
             new PageLoads(services));
     doubts = new DoubtfulUploads(context);
     peerCopies = new PeerCopies(services, regions);

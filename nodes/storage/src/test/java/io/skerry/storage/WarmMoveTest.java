@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.lsm.FileInfo;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.storage.region.Role;
 import io.skerry.storage.services.StorageSettings;
 import java.time.Duration;
 import java.util.Map;
@@ -21,20 +22,26 @@ class WarmMoveTest {
           StorageSettings.defaults()
               .withLsm(StorageSettings.defaults().lsm().withDay(Rig.UNSETTLED.lsm().day())));
 
+  private boolean storeAway;
+
   @BeforeEach
   void flushFiles() {
-    long nowNanos = rig.node("s1").services().loop().wallMillis() * 1_000_000;
     for (int region : new int[] {0, 1}) {
       rig.write(region, 1, 0);
       rig.flush(region);
       for (int file = 0; file < RECENT_FILES; file++) {
-        var batch = new BatchBuilder().point("m", Map.of(), nowNanos + file, 1L).build();
-        long before = rig.sender.acknowledged(region);
-        rig.host("g1").post(() -> rig.sender.write(region, batch));
-        rig.await("an acknowledgement", () -> rig.sender.acknowledged(region) > before);
-        rig.flush(region);
+        flushRecentFile(region, file);
       }
     }
+  }
+
+  private void flushRecentFile(int region, int number) {
+    long nowNanos = rig.node("s1").services().loop().wallMillis() * 1_000_000;
+    var batch = new BatchBuilder().point("m", Map.of(), nowNanos + number, 1L).build();
+    long before = rig.sender.acknowledged(region);
+    rig.host("g1").post(() -> rig.sender.write(region, batch));
+    rig.await("an acknowledgement", () -> rig.sender.acknowledged(region) > before);
+    rig.flush(region);
   }
 
   @Test
@@ -64,15 +71,45 @@ class WarmMoveTest {
   }
 
   @Test
-  void aStoreThatHangsHoldsUpOneMoveBrieflyAndNoOther() {
+  void aRegionStaysWithItsFilesIfTheStoreHangsDuringItsMove() {
     rig.world.store().delayGets(this::isFile, Duration.ofSeconds(30));
 
-    assertThat(millisToMove(0)).isLessThan(1200);
-    assertThat(millisToMove(1)).isLessThan(200);
+    assertStays();
   }
 
   @Test
-  void aStoreThatFailsHoldsUpNoMove() {
+  void aRegionStaysWithItsFilesIfTheStoreGoesAwayDuringItsMove() {
+    rig.world.store().failGets(key -> (storeAway |= isFile(key)));
+
+    assertStays();
+  }
+
+  private void assertStays() {
+    rig.keepWriting(100, () -> rig.sender.write(0));
+    rig.order("s2", rig.takeOver(0));
+    rig.runMillis(7_000);
+
+    assertThat(rig.node("s2").regions().get(0).role()).isEqualTo(new Role.Following(false));
+    assertThat(rig.leads("s1", 0)).isTrue();
+    rig.stopWriting();
+    assertThat(rig.sender.longestWait(0)).isLessThan(Duration.ofMillis(70));
+  }
+
+  @Test
+  void aFlushDuringTheMoveIsFetchedToo() {
+    rig.world.store().delayGets(this::isFile, Duration.ofSeconds(1));
+    rig.order("s2", rig.takeOver(0));
+    rig.runMillis(100);
+    flushRecentFile(0, RECENT_FILES);
+
+    rig.awaitLeader("s2", 0);
+
+    assertThat(rig.host("s2").metrics().sum("skerry_file_fetches_total"))
+        .isEqualTo(RECENT_FILES + 1);
+  }
+
+  @Test
+  void filesThatAStoreCannotGiveHoldUpNoMove() {
     rig.world.store().failGets(this::isFile);
 
     assertThat(millisToMove(0)).isLessThan(200);

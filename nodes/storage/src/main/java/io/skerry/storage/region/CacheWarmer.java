@@ -15,87 +15,98 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the files that rules will read, while a region that comes to this node is being replayed,
- * and for each region that it follows. A move waits for that only briefly, and not at all for a
- * store that is known to be in trouble. A region that is to be led here gets its stored results
- * too, which nothing waits for.
+ * and for each region that it follows. A move waits for that, or an outage of the store that began
+ * just then would fail every rule of the fleet for minutes. A region that is to be led here gets
+ * its stored results too, which nothing waits for.
  */
 public final class CacheWarmer {
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final Duration SILENCE = Duration.ofSeconds(3);
   private static final int RUNNING_MAX = 8;
 
   /** One region's fetches. */
   final class Warming {
     private final Deque<Prefetch> waiting;
-    private final Runnable onOver;
+    private final Runnable onDone;
     private int unfinished;
+    private boolean failed;
+    private boolean cancelled;
 
-    private boolean over;
-    private Loop.@Nullable Timer patience;
-
-    private Warming(List<Prefetch> jobs, Runnable onOver) {
+    private Warming(List<Prefetch> jobs, Runnable onDone) {
       waiting = new ArrayDeque<>(jobs);
-      this.onOver = onOver;
+      this.onDone = onDone;
       unfinished = jobs.size();
-      over = jobs.isEmpty();
     }
 
-    boolean isOver() {
-      return over;
+    boolean isDone() {
+      return unfinished == 0;
+    }
+
+    /** Whether it is not done for want of the store, and not just because that is slow. */
+    boolean isStalled() {
+      return failed || (!isDone() && loop.nowNanos() - progressNanos >= SILENCE.toNanos());
     }
 
     void cancel() {
-      over = true;
+      cancelled = true;
       queue.remove(this);
-      if (patience != null) {
-        patience.cancel();
+    }
+
+    private void onFetched() {
+      if (--unfinished == 0 && !cancelled) {
+        onDone.run();
       }
     }
 
-    private void end() {
-      if (!isOver()) {
-        cancel();
-        onOver.run();
-      }
+    private void onFailed() {
+      failed = true;
+      cancel();
     }
   }
 
   private final Services services;
   private final ResultKeeper results;
   private final Loop loop;
-  private final BooleanSupplier storeTroubled;
   private final SequencedSet<Warming> queue = new LinkedHashSet<>();
   private int running;
   private long progressNanos;
 
-  public CacheWarmer(Services services, ResultKeeper results, BooleanSupplier storeTroubled) {
+  public CacheWarmer(Services services, ResultKeeper results) {
     this.results = results;
     this.services = services;
-    this.storeTroubled = storeTroubled;
     loop = services.loop();
   }
 
-  /** Calls {@code onOver} later, unless the result is over already or is cancelled. */
-  Warming beforeMove(RegionData data, Runnable onOver) {
-    boolean hangs = running > 0 && loop.nowNanos() - progressNanos >= PATIENCE.toNanos();
-    Warming warming =
-        hangs || storeTroubled.getAsBoolean() ? run(List.of(), onOver) : start(data, onOver);
-    if (!warming.over) {
-      warming.patience = loop.after(PATIENCE, warming::end);
+  /** Calls {@code onDone} later, unless the result is done already, stalls or is cancelled. */
+  Warming forLeader(RegionData data, boolean withResults, Runnable onDone) {
+    if (withResults) {
+      results.load(data);
     }
-    return warming;
+    String manifest = data.checkpoint().key();
+    return run(
+        services.files().prefetchesForRules(data.manifest().files()).stream()
+            .<Prefetch>map(file -> guard -> unlessLost(file, guard, manifest))
+            .toList(),
+        onDone);
   }
 
-  /** Nothing waits for this. */
-  Warming afterFailover(RegionData data) {
-    return start(data, () -> {});
+  /** If the store gives the manifest, the fault is the file's, and the old leader has it too. */
+  private List<Prefetch> unlessLost(Prefetch file, ScanGuard guard, String manifest) {
+    try {
+      return file.run(guard);
+    } catch (UncheckedIOException failure) {
+      try {
+        var _ = services.context().store().get(manifest);
+        return List.of();
+      } catch (IOException _) {
+        throw failure;
+      }
+    }
   }
 
-  /** Nothing waits for this either. It also gets the table, which a follower never has to load. */
+  /** Nothing waits for this. It also gets the table, which a follower never has to load. */
   Warming forFollower(RegionData data) {
     List<Prefetch> jobs =
         new ArrayList<>(services.files().prefetchesForRules(data.manifest().files()));
@@ -115,14 +126,9 @@ public final class CacheWarmer {
     }
   }
 
-  private Warming start(RegionData data, Runnable onOver) {
-    results.load(data);
-    return run(services.files().prefetchesForRules(data.manifest().files()), onOver);
-  }
-
-  private Warming run(List<Prefetch> jobs, Runnable onOver) {
-    Warming warming = new Warming(jobs, onOver);
-    if (!warming.over) {
+  private Warming run(List<Prefetch> jobs, Runnable onDone) {
+    Warming warming = new Warming(jobs, onDone);
+    if (!warming.isDone()) {
       queue.add(warming);
       fill();
     }
@@ -142,17 +148,17 @@ public final class CacheWarmer {
       loop.offload(
           Loop.Pool.FETCH,
           () -> job.run(ScanGuard.NONE),
-          _ -> onEnd(warming, --warming.unfinished == 0),
-          _ -> onEnd(warming, true));
+          _ -> {
+            progressNanos = loop.nowNanos();
+            onEnd(warming::onFetched);
+          },
+          _ -> onEnd(warming::onFailed));
     }
   }
 
-  private void onEnd(Warming warming, boolean isLast) {
+  private void onEnd(Runnable outcome) {
     running--;
-    progressNanos = loop.nowNanos();
-    if (isLast) {
-      warming.end();
-    }
+    outcome.run();
     fill();
   }
 }

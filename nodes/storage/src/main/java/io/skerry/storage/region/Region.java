@@ -346,6 +346,7 @@ public final class Region {
       data.install(checkpoint, manifest);
       if (role instanceof Role.CatchingUp catchingUp) {
         role = catchingUp.afterManifest();
+        stopWarming();
       } else if (role.equals(new Role.Following(true))) {
         warmCacheOfFollower();
       }
@@ -385,24 +386,32 @@ public final class Region {
   /** Starts to fetch the recent files once it knows them. Says whether a claim need not wait. */
   private boolean warmCache() {
     if (warming == null && data.checkpoint().version() > 0) {
-      warming = workers.warmer().beforeMove(data, this::onReplayed);
+      warming = workers.warmer().forLeader(data, true, this::onReplayed);
     }
-    return warming == null || warming.isOver();
+    return warming == null || warming.isDone();
   }
 
-  /** As soon as the manifest names the files, and so beside the table's load and the replay. */
+  /**
+   * As soon as the manifest names the files, and so beside the table's load and the replay. After a
+   * move it gets only what a slow store or a last flush has left.
+   */
   private void warmCacheOfHeir(Leader leader) {
-    if (warming == null && leader.claim().from().isEmpty() && leader.open()) {
-      warming = workers.warmer().afterFailover(data);
+    if (warming == null && leader.open()) {
+      warming = workers.warmer().forLeader(data, leader.claim().from().isEmpty(), () -> {});
     }
   }
 
   /** After each manifest, so that it could take over and answer rules without the store. */
   private void warmCacheOfFollower() {
+    stopWarming();
+    warming = workers.warmer().forFollower(data);
+  }
+
+  private void stopWarming() {
     if (warming != null) {
       warming.cancel();
+      warming = null;
     }
-    warming = workers.warmer().forFollower(data);
   }
 
   /** Replay waits for memory. A flush by the leader frees some, and shortens what is to replay. */
@@ -515,29 +524,33 @@ public final class Region {
   private void endCatchUp() {
     Role.CatchingUp catchingUp = (Role.CatchingUp) role;
     long epoch = catchingUp.epoch();
-    boolean hasRoom = (mayReplay() && !catchingUp.ranOutOfRoom()) || data.awaitsParent();
-    if (loaded() && hasRoom && !isFarBehind() && !data.table().isLacking() && takesWrites()) {
-      if (workers.failovers().anyOwesReplay()) {
-        role = catchingUp.waitingOn(services.loop().after(FURTHER_PATIENCE, this::endCatchUp));
-      } else {
-        claim(epoch, Optional.of(catchingUp.from()));
-      }
-      return;
+    String cause = causeToDecline(catchingUp);
+    if (!cause.isEmpty()) {
+      LOG.warn("region {}: declining epoch {}: {}", id, epoch, cause);
+      become(new Role.Following(false));
+      reporter.declined(epoch, cause);
+    } else if (workers.failovers().anyOwesReplay()) {
+      role = catchingUp.waitingOn(services.loop().after(FURTHER_PATIENCE, this::endCatchUp));
+    } else {
+      claim(epoch, Optional.of(catchingUp.from()));
     }
-    String cause =
-        !described()
-            ? "the log does not answer"
-            : !loaded()
-                ? "it cannot load the region's manifest"
-                : data.table().isLacking() && hasRoom
-                    ? "it cannot load the region's table of series"
-                    : hasRoom && isFarBehind()
-                        ? "too much of the region waits for the object store, and would have to be"
-                            + " replayed"
-                        : "its write buffer has no room";
-    LOG.warn("region {}: declining epoch {}: {}", id, epoch, cause);
-    become(new Role.Following(false));
-    reporter.declined(epoch, cause);
+  }
+
+  /** Empty if there is none. */
+  private String causeToDecline(Role.CatchingUp catchingUp) {
+    boolean hasRoom = (mayReplay() && !catchingUp.ranOutOfRoom()) || data.awaitsParent();
+    if (!loaded()) {
+      return described() ? "it cannot load the region's manifest" : "the log does not answer";
+    } else if (hasRoom && data.table().isLacking()) {
+      return "it cannot load the region's table of series";
+    } else if (hasRoom && isFarBehind()) {
+      return "too much of the region waits for the object store, and would have to be replayed";
+    } else if (!hasRoom || !takesWrites()) {
+      return "its write buffer has no room";
+    }
+    return warming != null && warming.isStalled()
+        ? "it cannot fetch the files that rules read"
+        : "";
   }
 
   /** Whether a backlog that has outgrown memory would keep reads waiting for seconds more. */
@@ -674,10 +687,7 @@ public final class Region {
     role = next;
 
     last.end();
-    if (warming != null) {
-      warming.cancel();
-      warming = null;
-    }
+    stopWarming();
     workers.failovers().onChange(this, last, next);
     if (last instanceof Leader) {
       workers.writes().route(id, null);
