@@ -20,6 +20,9 @@ public final class MemoryCache {
   /** Values of low worth keep this fraction of the room, however many others there are. */
   private static final int LOW_SHARE_DIVISOR = 8;
 
+  /** Otherwise the others are looked at this much more slowly, so that unused ones go too. */
+  private static final int AGING_DIVISOR = 4;
+
   /**
    * What it costs to get a value again. Pages of files are many and cheap. They must not push out
    * the lists that are made of them, whose making reads yet more pages.
@@ -48,6 +51,9 @@ public final class MemoryCache {
   private final Metrics.Gauge gauge;
   private final Ring low = new Ring();
   private final Ring others = new Ring();
+
+  /** If positive, so much of the others is due to be looked at. */
+  private long agingBytes;
 
   public MemoryCache(long capacityBytes, Metrics.Gauge gauge) {
     this.capacityBytes = capacityBytes;
@@ -104,11 +110,9 @@ public final class MemoryCache {
     ring.bytes += slot.bytes;
     long passes = (long) Worth.HIGH.chances * (low.queue.size() + others.queue.size());
     for (; low.bytes + others.bytes > capacityBytes; passes--) {
-      boolean lowGivesWay =
-          others.queue.isEmpty()
-              || (!low.queue.isEmpty() && low.bytes > capacityBytes / LOW_SHARE_DIVISOR);
-      Ring giving = lowGivesWay ? low : others;
+      Ring giving = givesWay();
       Slot<?> oldest = giving.queue.removeFirst();
+      agingBytes += giving == low ? oldest.bytes / AGING_DIVISOR : -oldest.bytes;
       if (oldest.value == null) {
         giving.released--;
       } else if (oldest.chances > 0 && passes > 0) {
@@ -121,6 +125,15 @@ public final class MemoryCache {
     ring.queue.addLast(slot);
     gauge.set((double) (low.bytes + others.bytes));
     return slot;
+  }
+
+  private Ring givesWay() {
+    boolean lowHasLittle = low.queue.isEmpty() || low.bytes <= capacityBytes / LOW_SHARE_DIVISOR;
+    if (lowHasLittle || others.queue.isEmpty()) {
+      agingBytes = 0;
+      return others.queue.isEmpty() ? low : others;
+    }
+    return agingBytes > 0 ? others : low;
   }
 
   /** Caches a value in a concurrent map, whose entry goes when the value does. */
