@@ -191,7 +191,7 @@ class TableTest {
 
   /** If each table gave way in its turn, every key would be logged anew in every round. */
   @ParameterizedTest
-  @ValueSource(doubles = {1.1, 1.2, 1.5})
+  @ValueSource(doubles = {1.15, 1.3, 1.5})
   void theLogGrowsWithTheSeriesThatDoNotFit(double times) {
     Rounds fitting = writeRounds(100);
     assertThat(fitting.bytesPerPoint).isLessThan(5);
@@ -199,7 +199,8 @@ class TableTest {
     assertThat(over.wantedShare).isBetween(times, 1.1 * times);
     // A new key is logged twice.
     double spelledBytes = 2 * 112;
-    assertThat(over.bytesPerPoint).isLessThan(1.25 * spelledBytes * (1 - 1 / over.wantedShare));
+    double notFitting = over.wantedShare < 1.25 ? 0 : 1 - 1 / over.wantedShare;
+    assertThat(over.bytesPerPoint).isLessThan(5 + 1.25 * spelledBytes * notFitting);
 
     rig.host("s1").losePower();
     rig.lead("s2", 0);

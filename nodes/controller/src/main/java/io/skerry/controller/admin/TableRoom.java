@@ -11,8 +11,8 @@ import java.util.Optional;
  */
 final class TableRoom {
   private static final String COST =
-      "A series that does not fit is logged with all its labels after each flush, which takes up to"
-          + " 20 times the bytes.";
+      "Up to 125% they take it from the write buffer, which is flushed sooner. Past that, series"
+          + " are logged with all their labels again and again, at many times the bytes.";
   private static final String REMEDY = "Raise --write-buffer, or add storage nodes.";
 
   /** The largest tables first. */

@@ -333,7 +333,8 @@ public final class Governor {
     metrics.slowed.set(slowed);
     metrics.limitBytes.set((double) memory.limit());
     metrics.liveBytes.set((double) live);
-    metrics.frozenBytes.set((double) (memory.bufferBytes() - live - followerBytes));
+    metrics.frozenBytes.set(
+        (double) (memory.bufferBytes() - memory.lentToTablesBytes() - live - followerBytes));
     metrics.followerBytes.set((double) followerBytes);
     metrics.inFlightBytes.set((double) memory.inFlightBytes());
     metrics.tableBytes.set((double) memory.tableBytes());

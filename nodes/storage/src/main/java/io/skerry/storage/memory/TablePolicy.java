@@ -12,16 +12,14 @@ import java.util.List;
 /**
  * Frees the keys that have gone quiet, and keeps a node's tables within their budget.
  *
- * <p>Series come round in turn, so if each table gave way in its turn, every key would be logged
- * anew each time. Instead the settled tables stay, and the same few end with each of their flushes.
+ * <p>Past their limit they first borrow from the buffers, since a smaller buffer costs far less
+ * than keys that are logged again. Past that, the settled tables stay and the same few end with
+ * each of their flushes. Series come round in turn, so it would cost more if each table took its
+ * turn.
  */
 final class TablePolicy {
   /** A table, and how much of it came since its region's last flush. */
-  private record Table(Leader leader, long bytes, double newShare) {
-    long paidBytes() {
-      return (long) ((double) bytes * (1 - newShare));
-    }
-  }
+  private record Table(Leader leader, long bytes, double newShare) {}
 
   private final Services services;
   private long wantedBytes;
@@ -96,11 +94,11 @@ final class TablePolicy {
             .sorted(Comparator.comparingDouble(Table::newShare).thenComparingLong(Table::bytes))
             .toList();
     List<Table> leftOut = new ArrayList<>();
-    long room = services.memory().tableLimit();
-    long paidExcess = -room;
-    long excess = -services.memory().tableCeiling();
+    long ceiling = services.memory().tableCeiling();
+    // Those that are left out are half full on average, so the others leave them that much.
+    long room = Math.clamp(2 * ceiling - wantedBytes, services.memory().tableLimit(), ceiling);
+    long excess = -ceiling;
     for (Table table : settledFirst) {
-      paidExcess += table.paidBytes();
       excess += table.bytes;
       if (table.bytes <= room) {
         room -= table.bytes;
@@ -109,12 +107,10 @@ final class TablePolicy {
         leftOut.add(table);
       }
     }
-    // Their new keys fill buffers, which bounds them. What does not must end at once.
     leftOut.sort(Comparator.comparingLong(table -> -table.bytes));
     for (Table table : leftOut) {
-      if (excess > 0 || (paidExcess > 0 && table.newShare() < 1)) {
+      if (excess > 0) {
         excess -= table.bytes;
-        paidExcess -= table.paidBytes();
         table.leader.giveUpTable();
       }
     }

@@ -62,7 +62,12 @@ public final class MemoryBudget {
    * mid-replay cannot free its numbers, so they never count for so much that replays would stop.
    */
   public long bufferBytes() {
-    return bufferBytes + Math.min(numberBytes, numberLimit());
+    return bufferBytes + Math.min(numberBytes, numberLimit()) + lentToTablesBytes();
+  }
+
+  /** What tables take beyond their own heap counts as buffers. */
+  public long lentToTablesBytes() {
+    return Math.clamp(tableBytes - tableLimit(), 0, tableCeiling() - tableLimit());
   }
 
   private long numberLimit() {
@@ -135,12 +140,12 @@ public final class MemoryBudget {
     tableBytes += bytes;
   }
 
-  /** Above this, followers drop their tables, and then some leaders' end with their buffers. */
+  /** Above this, followers drop their tables, and leaders' borrow from the buffers. */
   public long tableLimit() {
     return tableLimitOf(limit);
   }
 
-  /** Keys that buffers answer for may pass that limit up to here, where a table can still load. */
+  /** Above this, some leaders' tables start again. */
   public long tableCeiling() {
     return limit * 15 / 16;
   }
@@ -218,7 +223,7 @@ public final class MemoryBudget {
 
   /** Buffers that are not on their way to files are kept below this. */
   public long flushLevel() {
-    return limit / 2;
+    return limit / 2 - lentToTablesBytes();
   }
 
   public long slowLevel() {
@@ -345,7 +350,7 @@ public final class MemoryBudget {
     long allowance =
         limit
             - Math.clamp(used() - limit, 0, maxLentBytes())
-            - Math.max(0, tableBytes - tableLimit());
+            - Math.max(0, tableBytes - tableCeiling());
     return pinnedBytes > Math.max(allowance, limit / 4);
   }
 }
