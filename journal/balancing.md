@@ -124,6 +124,35 @@ In `BalanceTest`'s model of such a load, 121 moves became fewer than 30. Two thi
 
 With that version, six runs of the full shape still made 618 to 1,887 moves, most beside an overload or after failovers. The two mends were not run at that size.
 
+## Moves that do not pay
+
+On the 150-node day the balancer made 1,102 moves in one run. A slice showed that the live traffic has a real skew, since a third of the nodes have a substation of half a node's share. But the ration allows only about a hundred moves beside the benchmark's own.
+`ChurnTest` now has a model of the day, in which most moves came before that: in the minute of back-fill, and in the rest after it.
+
+| One seed, 150 nodes | Back-fill | Rest | Live, beside about 1,150 asked for |
+| --- | --: | --: | --: |
+| Before | 1,371 | 815 | 191 |
+| With the three rules below | 177 | 90 | 162 |
+
+On real processes the whole day then made 111 moves, and the one of twelve nodes 53 in place of 100, in one run each. The rules were not measured apart.
+The price is time: in one run on busy cores an added node was within 15% after 58 s, where earlier runs took 8 to 31. In the model the busiest node ends near 1.5 times the mean, against 1.27, while the ration lasts.
+
+- **Memory is evened out only for a node that needs a quarter of its buffer.** It used to count from a 128th, with no guard against chance.
+- **A small difference must last.** A node is mended once its distance from the mean has come to 16 MiB, which costs about as much CPU as a few moves, or after 45 s. One outside 50 to 150% still waits 4 s.
+- **Nothing counts while traffic fades.** The shares then only show what it was.
+
+Not mending a mild skew on a lightly loaded node at all would save the last moves too. But the manual and three tests promise 15% at any load, and the cost is paid once.
+
+**A wrong guess:** that memory's moves were all waste. Without them a returning zone was filled with 142 large regions of any zone, and 75% of regions were at home in place of 93%. So a node with under half the mean memory is still filled.
+
+## Beside a hot site
+
+With one site at most of the writes, every other node was under the mean. So none had to give, and added nodes stayed empty. The mean now leaves out each region that is more than a node's share, together with its node, largest first.
+The controller knows a node's busiest region from its surveys, and a node with such a region is always surveyed.
+
+Load now includes reads. Scans charge each region the work that they already count, in points, and a point counts as a byte of writes. That rate is an estimate, and was not calibrated.
+Scans' time was the alternative, but it follows the compiler and the neighbours more than the region. Splits still follow writes alone.
+
 ## The rules in 0.7.0
 
 Regions are first placed once no storage node has arrived for 0.5 s, plus 1 s for each 2,000 regions,

@@ -29,4 +29,4 @@ The counter of such rows, its warning and its alert are gone. `{site=""}` now as
 | A flag in the cluster's spec, for new clusters | It was built first. `SchemaTest` refused it, since the spec is also coded by position. One setting for both cases was shorter anyway |
 | Move an upgraded cluster's rows over all regions | Every region would take files from one, which is a new mechanism. Splits already divide a region as far as its load needs |
 
-A misspelt `--partition-by` no longer overloads a region. It now costs only the pruning of queries, and nothing warns of it.
+A misspelt `--partition-by` no longer overloads a region. It costs only the pruning of queries. `status` warns of it from the rows that leaders already sample to find hot keys, so gateways count nothing.

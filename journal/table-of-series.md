@@ -95,6 +95,31 @@ and the longest 14 and 11 ms against 8 and 10. The longest write took 66 and 49 
 **Past the limit it is slower than it was.** A new key is packed, summarized and stored as well as flushed. Tables that keep starting again at 5M series cost twice what keys at each flush did at 2M. The default holds about 3M of these keys, and 1M of
 the benchmark's keys of 15 labels, which take 180 bytes each.
 
+## Past the limit
+
+A node whose tables were full started the largest again, so each table took its turn, and nothing warned. A key of 15 labels is about 215 bytes and is logged twice, where a known point takes 5.
+
+**The floor.** Series come round in turn, so with memory for *M* of *D* keys, at least 1 − *M*/*D* of the points bring their key, whichever tables give way. With a fifth too many that is a sixth of the points, or 15 times the log bytes.
+So no choice of tables reaches the aim of five times. Only more memory does, or a shorter coding of new keys, which is a new format and was not tried.
+
+These are single runs of `tools/bench/cardinality` with `--write-buffer 32MiB` and 20,000 points/s of 15 labels, for a minute after 70 s. The tables' own heap holds about 137,000 of these series. Every point was read back.
+
+| Series | Policy | Bytes a point on each log disk | Flushes | New tables |
+| --- | --- | --: | --: | --: |
+| 120,000 | They fit | 5.0 | 67 | 0 |
+| 168,000, or 1.22 times | The largest starts again (0.8.0's) | 178 | 350 | 155 |
+| | Settled tables stay, and the same few end with each flush (33890c97) | 108 | 196 | 133 |
+| | **The same, but tables first borrow from the buffers** | 5.3 | 138 | 0 |
+| 210,000, or 1.53 times | The largest starts again | 318 | 539 | 263 |
+| | **Borrowing** | 130 | 358 | 241 |
+
+Tables may take three sixteenths of the write buffer, and the flush level falls by as much. So the heap is unchanged, and the price is twice the flushes and 21 bytes of files a point in place of 8.
+Past 1.25 times the log still grows steeply, by about 4 bytes a point for each further 1% of series. That is why the warning comes at 1.0, and counts one death in.
+
+We had guessed that taking turns was the whole fault. It cost only twice the floor: a table that starts again misses for a whole round while it holds half its memory on average. The cliff is the 430 bytes of a miss.
+
+The warning counts series that have ended, until their table starts again. The count of keys that one flush has used would leave those out, but it also misses meters that report less often than flushes come.
+
 ## Wrong guesses
 
 - **That the table could replace the leader's hashes.** The first form (a65cdee3) compared each spelled key with the packed one: exact, and with no memory of its own. That is three cache misses and a walk over the labels,

@@ -350,7 +350,7 @@ public final class MemoryBudget {
     long allowance =
         limit
             - Math.clamp(used() - limit, 0, maxLentBytes())
-            - Math.max(0, tableBytes - tableCeiling());
+            - Math.max(0, tableBytes - tableLimit());
     return pinnedBytes > Math.max(allowance, limit / 4);
   }
 }
