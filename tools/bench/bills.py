@@ -4,7 +4,7 @@
 
 It needs victoria-metrics on the PATH. Berlin's clocks change on 25 October, so the month has 745 hours.
 """
-import csv, datetime, functools, json, math, os, random, subprocess, sys, time, zoneinfo
+import csv, datetime, functools, json, math, random, re, subprocess, sys, time, zoneinfo
 from lib import DATA, Cluster, bg, q, req, spawn, until
 
 METERS = int(sys.argv[1]) if len(sys.argv) > 1 else 2_000_000
@@ -15,9 +15,9 @@ loads = [start - 25 * DAY, start + 10 * DAY, start + 21 * DAY, end + DAY]
 
 
 def readings_of(kind):
-    """Most report four times a day, and 1% every 15 minutes. 1% are silent for 20 days before the month, and 1% are new in it."""
+    """Most report daily, and 1% every 15 minutes. 1% are silent for 20 days before the month, and 1% are new in it."""
     own = random.Random(kind)
-    interval = 900_000 if kind % 100 == 0 else DAY // 4
+    interval = 900_000 if kind % 100 == 0 else DAY
     since = start + 3 * DAY if kind % 100 == 1 else start - (22 if kind % 100 == 2 else 2) * DAY
     wh, mean, readings = own.randrange(50_000_000), own.lognormvariate(9, .6) * interval / DAY, []
     for at in range(since + own.randrange(interval // 1000) * 1000, loads[-1], interval):
@@ -80,24 +80,26 @@ def ask(processes, url, parse):
     return *took, wrong.count(False), wrong.count(True)
 
 
-c = Cluster(n=(3, 2, 1, 1), regions=16, init=['--partition-by', 'site'], small=False)
-peer = spawn(['victoria-metrics', f'-storageDataPath={DATA}/peer', f'-httpListenAddr=127.0.0.1:{PEER}', '-retentionPeriod=100y', '-memory.allowedBytes=3GiB',
+c = Cluster(n=(3, 1, 1, 1), regions=16, init=['--partition-by', 'site'], small=False, opts={'l': '--heap 384MiB', 'c': '--heap 192MiB'})
+peer = spawn(['victoria-metrics', f'-storageDataPath={DATA}/peer', f'-httpListenAddr=127.0.0.1:{PEER}', '-retentionPeriod=100y',
               '-search.maxUniqueTimeseries=10000000', '-search.maxQueryDuration=10m'], DATA + '/peer.log')
 for since, before in zip(loads, loads[1:]):
     load(since, before)
+    print('loaded up to', time.ctime(before / 1000))
 req(PEER, 'GET', '/internal/force_flush')
 req(PEER, 'GET', '/internal/force_merge')
 until(is_idle, 300)
 print(f'{sum(len(readings[meter % KINDS]) for meter in range(METERS)):,} readings; the gateway has peaked at {resident_mib(c.p["g1"])} MiB')
 export = q(query='consumption(meter_kwh[step()])', start='2026-11-01', end='2026-11-01', step='1mo', timezone='Europe/Berlin', format='csv', label_columns='true', nocache=1)
-instant = q(query=f'delta(meter_kwh[{(end - start) // 1000}s])', time=end // 1000, nocache=1)
+month = f'{(end - start) // 1000}s'
+of_peer = lambda query: functools.partial(ask, [peer], f'http://127.0.0.1:{PEER}/api/v1/query?' + q(query=query, time=end // 1000, nocache=1),
+                                          lambda file: re.findall(r'"meter":"(\w+)".*?"value":\[[\d.]+,"(.*?)"', file.read()))
 sides = {
-    'Skerry': functools.partial(ask, c.p.values(), f'{c.url()}/api/v1/export?{export}',
-                                lambda file: [(row['meter'], row['value']) for row in csv.DictReader(file)]),
-    'VictoriaMetrics': functools.partial(ask, [peer], f'http://127.0.0.1:{PEER}/api/v1/query?{instant}',
-                                         lambda file: [(row['metric']['meter'], row['value'][1]) for row in json.load(file)['data']['result']]),
+    'Skerry': functools.partial(ask, c.p.values(), f'{c.url()}/api/v1/export?{export}', lambda file: [(row['meter'], row['value']) for row in csv.DictReader(file)]),
+    'VictoriaMetrics, delta': of_peer(f'delta(meter_kwh[{month}])'),
+    'VictoriaMetrics, last less last': of_peer(f'last_over_time(meter_kwh[{month}]) - last_over_time(meter_kwh[30d] offset {month})'),
 }
-for run in range(int(os.getenv('RUNS', 4))):
+for run in range(3):
     for name, side in sides.items():
         print('{}, run {}: {:.1f} s, {:.1f} CPU-s, {:,} wrong, {:,} guessed for new meters'.format(name, run + 1, *side()))
-print('peak resident MiB:', {**{id: resident_mib(c.p[id]) for id in ('g1', 's1', 's2')}, 'peer': resident_mib(peer)})
+print('peak resident MiB:', {**{id: resident_mib(c.p[id]) for id in ('g1', 's1')}, 'peer': resident_mib(peer)})

@@ -1,4 +1,4 @@
-"""Times the export of rolled-up meters and its import under another partition label, three times, and compares the answers.
+"""Times the export of one rolled-up meter and of all, and its import under another partition label, three times, and compares the answers.
 
     testing/known-bugs/scripts/run tools/bench/copy-rollups.py METERS DAYS
 
@@ -9,7 +9,8 @@ from lib import DATA, Cluster, ms, q, until
 
 METERS, DAYS = map(int, sys.argv[1:3])
 DAY, RULE = 86_400_000, '/admin/retention?period=3d&rollup=1h:7y&confirm=true'
-old, new = (Cluster(name, port, n=(3, 1, 1, 1), init=['--partition-by', label], small=False, opts={'s': '--deletion-delay 5s'})
+SIZES = {'l': '--heap 256MiB', 'c': '--heap 192MiB', 'g': '--heap 1536MiB', 's': '--write-buffer 128MiB --deletion-delay 2s'}
+old, new = (Cluster(name, port, n=(3, 1, 1, 1), init=['--partition-by', label], small=False, opts=SIZES)
             for name, port, label in (('old', 9400, 'zone'), ('new', 9600, 'site')))
 end = (ms() // DAY - 5) * DAY
 times = list(range(end - DAYS * DAY + 600_000, end + 1, 600_000))
@@ -36,8 +37,8 @@ def timed(c, *words):
 
 
 file = DATA + '/all.jsonl'
-for run in range(3):
-    took = timed(old, 'export', 'meter_kw', '-o', file), timed(new, 'import', file)
-    assert answers(new) == answers(old) and len(answers(new)[0]) == METERS
-    print(f'{stored():,} buckets in {os.path.getsize(file) / 1e6:.1f} MB: export {took[0]:.1f} s, import {took[1]:.1f} s')
+for run, (selector, meters) in enumerate([('meter_kw{meter="m0"}', 1), ('meter_kw', METERS)] * 3):
+    took = timed(old, 'export', selector, '-o', file), timed(new, 'import', file)
+    assert all(len(copy) == meters and copy.items() <= original.items() for copy, original in zip(answers(new), answers(old)))
+    print(f'{meters} meters in {os.path.getsize(file) / 1e6:.1f} MB: export {took[0]:.1f} s, import {took[1]:.1f} s')
     assert new.post('/api/v1/admin/tsdb/delete_series?' + q(match='meter_kw', request_id=run))[0] == 204

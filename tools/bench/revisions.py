@@ -10,7 +10,7 @@ from lib import Cluster, ms, q
 
 METERS = int(sys.argv[1]) if len(sys.argv) > 1 else 20_000
 GRIDS, QUARTER, DAY = ('plain__', 'control', 'revised'), 900_000, 86_400_000
-c = Cluster(n=(3, 1, 1, 1), regions=16, init=['--partition-by', 'grid'], small=False)
+c = Cluster(n=(3, 1, 1, 1), regions=64, init=['--partition-by', 'grid'], small=False, opts={'l': '--heap 384MiB', 'c': '--heap 192MiB'})
 gateway = http.client.HTTPConnection('127.0.0.1', c.http('g1'), timeout=120)
 now = ms() // DAY * DAY - 20 * DAY
 random.seed(1)
@@ -88,6 +88,6 @@ reads = {
 }
 for run in ('warm-up', 1, 2, 3):
     print('run', run)
-    compare('writes with their flush', 30, next_hour, write)
+    compare('writes with their flush', 16, next_hour, write)
     for name, query in reads.items():
-        compare(name, 100 if 'all meters' in name else 500, lambda: query, read)
+        compare(name, 50 if 'all meters' in name else 300, lambda: query, read)

@@ -40,10 +40,9 @@ public record FormerRollups(List<Former> list) {
    */
   public static ClusterSettings expectingBuckets(ClusterSettings settings) {
     Cutoffs visible = settings.get(Retention.SETTING).visible();
-    var closed = new RollupCutoffs(visible);
     List<Former> kept = new ArrayList<>(settings.get(SETTING).list);
-    kept.removeIf(each -> closed.cover(each.cutoffs()));
-    if (closed.latestNanos() != Cutoffs.NEVER) {
+    kept.removeIf(each -> visible.followFrom(each.cutoffs().expiry()));
+    if (new RollupCutoffs(visible).latestNanos() != Cutoffs.NEVER) {
       kept.add(new Former(visible.policies(), visible.clockMillis()));
     }
     return settings.with(SETTING, new FormerRollups(List.copyOf(kept)));
