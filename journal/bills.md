@@ -54,7 +54,11 @@ A node of 0.8.0 skips the new field, and would look back less far than its neigh
 ### Measured
 
 With the first version, a month's bills for 30,000 meters with 14 months of history took 0.29 to 0.35 CPU-seconds, against 0.97 to 1.24 for 0.8.0's recipe with 400 days. Both were right.
-0.8.0's default took 0.12 to 0.22, and got 29,700 bills wrong. So being right costs about twice that, with one meter in 50 read again. These are five runs each, in turn, on a machine that was too busy for wall times to say much. [The manual](../docs/benchmarks.md#bills) has the method.
+0.8.0's default took 0.12 to 0.22, and got 29,700 bills wrong. So being right costs about twice that, with one meter in 50 read again. These are five runs each, in turn, on a machine that was too busy for wall times to say much. The meters read four times a day, and one in 100 had a gap of 3 to 200 days. `tools/bench/bills.py` did this at d01d0d58.
+
+It now times [2M meters beside VictoriaMetrics](../docs/benchmarks.md#bills). The aim was half of the peer's time, and it took an eighth to a quarter of the peer's right recipe, or a quarter to a third of its `delta`. So it was not profiled.
+That `delta` got 98% of the bills wrong, presumably since it does not find a reading from a day before. The peer is Debian's 1.79.5, and newer ones were not tried.
+The gateway's resident memory peaked at 3,291 MiB before the exports and 3,292 after, but it takes its whole heap at the start, so that shows only that they fit. The peer's peaked at 5,607 MiB.
 
 ## A fall
 

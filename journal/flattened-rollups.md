@@ -40,3 +40,15 @@ Two faults turned up in reading. A new cluster's rule is in its grace for a day,
 And the restore's endpoint silently took a bucket's last point where the rules expected none. It now refuses that line, unless it was told `--rollups last`.
 
 `CopiedRollupsModelTest` fills a simulated cluster with pairs, a skewed counter, revisions and deletes, and imports its export in a shuffled order into one with another partition label. Both move, split and crash. Fourteen queries must answer the same, estimates included, and sums must equal a model's.
+With the hold ignored, 2 of its 6 seeds fail, which are those whose export is raw, and all 6 of `RevisionsModelTest`.
+
+### Measured
+
+`tools/bench/copy-rollups.py 1000 90` copies hourly buckets between two clusters on the same three cores, and compares six functions for each meter. A build shared those cores, so the times are upper bounds. They include the command's start.
+
+| Buckets | MB | Export, s | Import, s |
+| --: | --: | --- | --- |
+| 2,160 | 0.2 | 0.9, 2.0, 3.4 | 2.6, 4.3, 6.4 |
+| 2.16M | 235 | 23, 26 | 52, 66 |
+
+Neither was profiled. By reading, each bucket becomes a string and then seven rows, and all lines of one metric go in one request at a time.

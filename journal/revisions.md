@@ -82,6 +82,25 @@ Revised and unrevised grids lay in different regions of one cluster, with 10,000
 
 The writes are too noisy to prove 3%. An earlier series with fewer turns gave 1.01 to 1.06 for them, and 0.90 to 1.09 for other series' reads. The whole day was not run with revisions.
 
+### Beside the revised meters
+
+`tools/bench/revisions.py` puts 20,000 meters and 2,000 substations into one region, so the other series share their files with the revised ones. A second grid gets the same corrections as plain writes, and a third is the control.
+These are the medians of three runs on three cores, with 16 turns of writes and 300 of reads. A compiler ran beside the first two at the lowest priority.
+
+| CPU over the plain grid's | Revised | Control |
+| --- | --- | --- |
+| An hour's writes, with their flush | 1.12, 0.99, 1.03 | 1.04, 1.03, 1.03 |
+| Substations: a site's rule | 1.01, 1.00, 1.00 | 1.00, 1.00, 1.00 |
+| A zone's hour | 1.01, 1.02, 1.01 | 1.00, 1.00, 1.00 |
+| The fleet's hour | 1.01, 1.01, 0.83 | 1.00, 1.00, 0.75 |
+| An unrevised meter's year | 0.99, 1.00, 1.03 | 1.01, 0.99, 1.02 |
+| A meter's year, 2% revised | 1.12, 1.11, 1.13 | 0.99, 0.99, 1.02 |
+| The same, all revised | 1.23, 1.24, 1.24 | 1.00, 1.00, 1.03 |
+| All meters' hour | 1.43, 1.43, 0.50 | 0.99, 1.02, 0.36 |
+
+In the third run the plain grid's wide reads cost more than both others', for a reason that was not found. There the revised grid's fleet hour cost 1.10 times the control's. In a warm-up a zone's hour gave 1.05.
+Writes are still not proven within 3%, since the control differs by as much.
+
 ## Evidence
 
 `RevisionsModelTest` draws revisions, resends in any order, pairs, deletes, restores, moves, splits and crashes, and ends with rollups. After each step it holds PromQL answers, cached and not, and listings against a model, at drawn values of `max_revision`. Thirty seeds passed.
