@@ -132,14 +132,14 @@ public final class StorageNode implements Node {
     link.watchSettings(this::onSettings);
     WriteService writes = new WriteService(services, regions, this::tickNow);
     Janitor janitor = new Janitor(services, snapshots);
-    Peers peers = new Peers(context.network(), regions, janitor);
+    var results =
+        new ResultCache(settings.reads().resultCacheBytes(), loop::nowNanos, context.metrics());
+    var keeper = new ResultKeeper(services, results, janitor);
+    Peers peers = new Peers(context.network(), regions, janitor, keeper);
     snapshots.onTaken(new Reminders(services, regions, snapshots, peers)::onReader);
     services.spiller().onLoss(() -> List.copyOf(regions.all()).forEach(Region::replayIfFileLost));
     var flusher = new Flusher(services);
     var uploader = new Uploader(services);
-    var results =
-        new ResultCache(settings.reads().resultCacheBytes(), loop::nowNanos, context.metrics());
-    var keeper = new ResultKeeper(services, results, janitor);
     workers =
         new Workers(
             writes,

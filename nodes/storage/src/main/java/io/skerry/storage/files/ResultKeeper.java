@@ -16,6 +16,8 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a region from being cold on its next leader: it stores at most one object of {@link
- * StoredResults} for each checkpoint, and loads that of a region which comes to this node.
+ * StoredResults} for each checkpoint, and loads that of a region which comes to this node. In a
+ * move the leader also hands its latest straight to the target.
  *
  * <p>Nothing waits for a put, and none is repeated, since a missing object only costs time. The
  * object goes with its checkpoint, so a purge, which brings a new one, reaches it.
@@ -107,7 +110,7 @@ public final class ResultKeeper {
     return region.equals(storing);
   }
 
-  private boolean isOn() {
+  public boolean isOn() {
     return services.settings().reads().resultCacheBytes() > 0
         && services.context().formats().has(Feature.STORED_RESULTS);
   }
@@ -121,18 +124,41 @@ public final class ResultKeeper {
     if (key == null || !isOn()) {
       return;
     }
+    offload(
+        data,
+        () -> store.get(key).map(StoredResults::decode),
+        found -> {
+          if (found.isPresent()) {
+            storedFor.put(region, checkpoint);
+            inherit(data, found.get());
+          }
+        });
+  }
+
+  /** For a region that is about to leave. Calls back only if there are any. */
+  public void code(RegionData data, Consumer<Slice> onCoded) {
+    codingOf(data).ifPresent(job -> offload(data, job::get, coded -> coded.ifPresent(onCoded)));
+  }
+
+  /** What another node has {@linkplain #code coded}, unless it is for another checkpoint. */
+  public void takeOver(RegionData data, Slice coded) {
+    offload(data, () -> StoredResults.decode(coded.toArray()), results -> inherit(data, results));
+  }
+
+  private <T> void offload(RegionData data, Callable<T> job, Consumer<T> onDone) {
+    int region = data.manifest().region();
     services
         .loop()
         .offload(
             Loop.Pool.FETCH,
-            () -> store.get(key).map(StoredResults::decode),
-            found -> found.ifPresent(results -> inherit(data, checkpoint, results)),
-            failure -> LOG.debug("region {}: cannot load {}: {}", region, key, failure.toString()));
+            job,
+            onDone,
+            failure ->
+                LOG.debug("region {}: its results are lost: {}", region, failure.toString()));
   }
 
-  private void inherit(RegionData data, Checkpoint loadedFor, StoredResults results) {
+  private void inherit(RegionData data, StoredResults results) {
     int region = data.manifest().region();
-    storedFor.put(region, loadedFor);
     if (data.changes()
         .withCopy(region, data.checkpoint(), copy -> results.addTo(cache, copy))
         .orElse(false)) {
@@ -146,18 +172,19 @@ public final class ResultKeeper {
       Checkpoint checkpoint = region.data().checkpoint();
       if (!region.closed() && !checkpoint.sealed() && !storedFor.containsKey(region.region())) {
         ObjectKeys.resultsOf(checkpoint)
-            .ifPresent(key -> codingOf(region).ifPresent(job -> store(region, key, job)));
+            .ifPresent(key -> codingOf(region.data()).ifPresent(job -> store(region, key, job)));
       }
     }
   }
 
-  private Optional<Supplier<Optional<Slice>>> codingOf(Checkpointer region) {
+  private Optional<Supplier<Optional<Slice>>> codingOf(RegionData data) {
     long sinceNanos =
         services.loop().nowNanos() - services.settings().flushAge().toNanos() / WATCHED_DIVISOR;
-    RegionData data = region.data();
     return data.changes()
         .withCopy(
-            region.region(), data.checkpoint(), it -> StoredResults.coding(cache, it, sinceNanos))
+            data.manifest().region(),
+            data.checkpoint(),
+            it -> StoredResults.coding(cache, it, sinceNanos))
         .flatMap(job -> job);
   }
 

@@ -1,7 +1,10 @@
 package io.skerry.storage.region;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.Tag;
 import io.skerry.base.env.Protocol;
+import io.skerry.base.format.Feature;
+import io.skerry.base.format.Since;
 import io.skerry.logclient.RegionState;
 import java.util.List;
 
@@ -36,4 +39,14 @@ public sealed interface PeerMessage {
   /** To whoever may delete these, from a node whose readers may still open them. */
   @Tag(6)
   record StillReading(int region, List<String> objects) implements PeerMessage {}
+
+  /** From a move's target to the leader, once it has the manifest. */
+  @Since(feature = Feature.STORED_RESULTS)
+  @Tag(7)
+  record AskResults(int region) implements PeerMessage {}
+
+  /** The answer, if there is one: coded {@link io.skerry.query.cache.StoredResults}. */
+  @Since(feature = Feature.STORED_RESULTS)
+  @Tag(8)
+  record Results(int region, Slice coded) implements PeerMessage {}
 }

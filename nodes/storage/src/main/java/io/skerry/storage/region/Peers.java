@@ -3,14 +3,17 @@ package io.skerry.storage.region;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.storage.files.Janitor;
+import io.skerry.storage.files.ResultKeeper;
 
 /** This node's end of the messages between storage nodes. */
 public final class Peers {
   private final Regions regions;
   private final Janitor janitor;
+  private final ResultKeeper results;
   private final Network.Channel<PeerMessage> channel;
 
-  public Peers(Network network, Regions regions, Janitor janitor) {
+  public Peers(Network network, Regions regions, Janitor janitor, ResultKeeper results) {
+    this.results = results;
     this.janitor = janitor;
     this.regions = regions;
     channel = network.open(PeerMessage.PROTOCOL, this::receive);
@@ -18,6 +21,13 @@ public final class Peers {
 
   void send(Address to, PeerMessage message) {
     channel.send(to, message);
+  }
+
+  /** They include the panels that were opened after it last stored any. */
+  void askForResults(Address leader, int region) {
+    if (results.isOn()) {
+      send(leader, new PeerMessage.AskResults(region));
+    }
   }
 
   private void receive(Address from, PeerMessage message) {
@@ -48,6 +58,13 @@ public final class Peers {
         }
       }
       case PeerMessage.StillReading reading -> janitor.spare(reading.objects());
+      case PeerMessage.AskResults _ -> {
+        if (region.openLeader() != null) {
+          results.code(
+              region.data(), coded -> send(from, new PeerMessage.Results(region.id(), coded)));
+        }
+      }
+      case PeerMessage.Results handed -> results.takeOver(region.data(), handed.coded());
       case PeerMessage.PleaseFlush please -> {
         if (region.role() instanceof Leader leader) {
           leader.flushThrough(please.sequence());

@@ -377,15 +377,16 @@ public final class Region {
    * for little more. It must be level, unless the old leader flushes too fast for that.
    */
   private boolean mayClaimForMove(Role.CatchingUp catchingUp, boolean level) {
-    return warmCache()
+    return warmCache(catchingUp.from())
         && (level || (catchingUp.isOutrun() && mayReplay()))
         && !data.table().isLacking()
         && takesWrites();
   }
 
   /** Starts to fetch the recent files once it knows them. Says whether a claim need not wait. */
-  private boolean warmCache() {
+  private boolean warmCache(Address leader) {
     if (warming == null && data.checkpoint().version() > 0) {
+      workers.peers().askForResults(leader, id);
       warming = workers.warmer().forLeader(data, true, this::onReplayed);
     }
     return warming == null || warming.isDone();

@@ -104,6 +104,23 @@ final class StoredResultsTest {
   }
 
   @Test
+  void aMoveHandsOverThoseThatWereNeverStored() {
+    start(1, Duration.ofDays(1));
+    ask(FLEET, true);
+    ask(FLEET, true);
+    write("5", STEPS - 1, STEPS, 0);
+    List<String> right = ask(FLEET, false);
+
+    cause(Event.MOVE);
+    test.world.await("both heirs", PairedCluster.PATIENCE, () -> kept("inherited") == 2);
+    test.operator.awaitSettled(PairedCluster.PATIENCE);
+    double before = test.cachedSteps();
+    assertThat(ask(FLEET, true)).isEqualTo(right);
+    assertThat(test.cachedSteps() - before).isEqualTo(2 * STEPS - 1);
+    assertThat(resultKeys()).isEmpty();
+  }
+
+  @Test
   void anHeirDoubtsWhatHasExpiredSinceTheyWereStored() {
     start(1, Duration.ofMinutes(1));
     long period = ageMillis() - STEP + 180_000;
