@@ -54,6 +54,26 @@ The share of that last gain which comes from more uploads at once was not measur
 
 The medians differ by 2%, within the noise, and nothing spilled. Taken as a share of the other roles' time, storage nodes rose from 0.73 to 0.78. If that is real, it may be reads that open a file twice, before and after its checkpoint. It needs a quiet machine.
 
+## A hot region for 15 minutes, and 6,000 regions on four cores
+
+`tools/bench/store-trouble` runs both, with the cluster, MinIO and the senders on four cores. Each row is one run, and the generators' points read back right wherever a run reached that check.
+
+**The hot region holds.** Its uploads trickled, failed and hung for five minutes each. None of 46,600 shuffled requests was refused, and no rule failed. The other sender's p99 was 24 ms when calm, and then 29, 46 and 44 ms. Tests ran at a low priority on the same cores meanwhile.
+
+**6,000 regions miss the aim of 15 s for a rule.** These cores are saturated after the death.
+
+| Build | Writes refused | Fleet rules that failed in the 70 s | Replays ended after |
+| --- | --: | --: | --: |
+| Before | 39 | 23 of 23 | Not measured. The survivors were judged slow in turn, which made 15,000 moves |
+| Reviews of memory are paced | 0 | 4 of 24, and one site's rule | 31 s |
+| Also small log reads at full priority (33890c97), beside another test's cluster | 0 | 11 of 24 | 56 s |
+| The same, shortened to 42 s, beside a build in its first minute | At least 6 | 10 of 10 | Over 42 s |
+
+A review of memory looks at every region. With 3,000 on a node, reviews took half of the loop's time, so they now wait 150 µs for each region past 400. That also took the calm p99 of writes from 975 to 265 ms.
+
+What seems to be left is that a node asks each log node for one page at a time, and needs a thousand. The log's readers ran for 0.01 cores and waited for 0.54. Raising their priority showed no gain in two disturbed runs, and was removed.
+Several small pages to a request is the next thing to try.
+
 ## Wrong guesses
 
 - **The hot region's senders were still refused,** with the buffer at 30%. The controller had split the region, and a split held heavy senders back until its flush was stored. Now the parent flushes again until little comes in during one flush (39a80c3b). That alone took the fleet's requests within 2 s from 51 and 65% to 100%.

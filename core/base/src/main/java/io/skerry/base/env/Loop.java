@@ -105,11 +105,9 @@ public interface Loop {
      * object store here, since it must trim its disk while the store hangs.
      */
     BACKGROUND,
-    /** Large reads of a log node's entries. They give way to the threads that take appends. */
+    /** Reads of a log node's entries. They give way to the threads that take appends. */
     REPLAY,
-    /**
-     * Short scans of a region or two for rules, small reads of the log, and loading replayed rows.
-     */
+    /** Short scans of a region or two for rules, and loading replayed rows. */
     URGENT_QUERY,
     /** Other short scans. They give way to the threads that take writes. */
     QUERY,

@@ -30,12 +30,6 @@ final class EntryReader {
   /** A read that meets a larger entry is put off, and such reads run one at a time. */
   private static final int LARGE_ENTRY_BYTES = 4 << 20;
 
-  /**
-   * A client asks for one page at a time. On busy cores a thread that gives way waits far longer
-   * for its turn than so small a page takes, and a failover may need thousands.
-   */
-  private static final int SMALL_PAGE_BYTES = 64 << 10;
-
   record Request(
       RegionIndex region, long from, long until, int maxBytes, Consumer<Slice> onEntries) {}
 
@@ -151,7 +145,7 @@ final class EntryReader {
     context
         .loop()
         .offload(
-            page.expectedBytes() <= SMALL_PAGE_BYTES ? Loop.Pool.URGENT_QUERY : Loop.Pool.REPLAY,
+            Loop.Pool.REPLAY,
             () -> new DiskRead(context.disk()::open, page).run(pieces),
             bytes -> {
               diskBytes.add(bytes);

@@ -10,7 +10,6 @@ final class PageBuilder {
   private final int maxBytes;
   private final int maxFirstBytes;
   private boolean firstTooLarge;
-  private int expectedBytes;
 
   /** It stays empty if the first entry is larger than {@code maxFirstBytes}. */
   PageBuilder(int maxBytes, int maxFirstBytes) {
@@ -35,12 +34,7 @@ final class PageBuilder {
   }
 
   void expect(int bytes) {
-    expectedBytes = bytes;
     out.reserve(bytes);
-  }
-
-  int expectedBytes() {
-    return expectedBytes;
   }
 
   void add(byte[] array, int offset, int length) {
