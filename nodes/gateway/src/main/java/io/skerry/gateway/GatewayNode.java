@@ -343,16 +343,34 @@ public final class GatewayNode implements Node {
     admission.release(write, loop.nowNanos());
     if (write.doubt == null) {
       meters.acknowledged(write, loop.nowNanos());
-      commits.whenWritten(() -> end(write, STORED));
+      answerOnceWitnessed(write);
     } else {
       end(write, new WriteResult.InDoubt(write.doubt));
     }
   }
 
+  private void answerOnceWitnessed(Write write) {
+    Runnable answer = write.listener.prepareStored();
+    if (answer == null) {
+      commits.whenWritten(() -> end(write, STORED));
+      return;
+    }
+    commits.whenWrittenOnAnyThread(
+        () -> {
+          meters.ended(write, STORED, loop.nowNanos());
+          answer.run();
+        });
+    commits.whenWritten(() -> close(write));
+  }
+
   private void end(Write write, WriteResult result) {
-    Invariant.check(--writesOpen >= 0, "a write is answered once");
     meters.ended(write, result, loop.nowNanos());
     write.listener.onResult(result);
+    close(write);
+  }
+
+  private void close(Write write) {
+    Invariant.check(--writesOpen >= 0, "a write is answered once");
     if (write.number < stopMark && --openBeforeStop == 0) {
       loop.post(onStopped);
     }

@@ -44,6 +44,7 @@ final class WriteMeters {
     endPhase(receipts, write, nowNanos);
   }
 
+  /** For any thread, once the loop is done with the write. */
   void ended(Write write, WriteResult result, long nowNanos) {
     if (result instanceof WriteResult.Stored) {
       points.add(write.rows.points());

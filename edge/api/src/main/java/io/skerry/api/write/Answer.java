@@ -110,6 +110,12 @@ record Answer(
   }
 
   @Override
+  public @Nullable Runnable prepareStored() {
+    // A delay needs the loop's timers.
+    return style instanceof Style.Delayed ? null : () -> onResult(new WriteResult.Stored());
+  }
+
+  @Override
   public boolean hasLeft() {
     return exchange.clientLeft();
   }

@@ -245,6 +245,20 @@ public final class Limiter {
 
     @Override
     public void onResult(WriteResult result) {
+      account(result);
+      sender.onResult(result);
+    }
+
+    @Override
+    public @Nullable Runnable prepareStored() {
+      Runnable answer = sender.prepareStored();
+      if (answer != null) {
+        account(new WriteResult.Stored());
+      }
+      return answer;
+    }
+
+    private void account(WriteResult result) {
       if (claim != null && result instanceof WriteResult.Stored) {
         claim.settle();
       } else if (claim != null) {
@@ -257,7 +271,6 @@ public final class Limiter {
         noteLeftOut(account.token, sender.leftOut());
         sample();
       }
-      sender.onResult(result);
     }
 
     @Override
