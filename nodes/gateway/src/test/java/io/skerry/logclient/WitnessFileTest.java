@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.codec.StoredFormat;
+import io.skerry.base.env.Disk;
+import io.skerry.base.env.DiskFile;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,9 +26,9 @@ class WitnessFileTest {
 
   private final SimWorld world = new SimWorld(1, SimWorld.spec(2, 2, 3));
   private final SimHost host = world.addHost(Role.GATEWAY, "g1");
-  private final WitnessFile file =
-      host.start(context -> new WitnessFile(context, new LogClient(context)));
+  private final WitnessFile file = host.start(this::start);
   private final List<Long> released = new ArrayList<>();
+  private long writtenIndex;
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2, 20, 45})
@@ -38,7 +43,7 @@ class WitnessFileTest {
             file.witness(List.of(new CommitPoint(0, 1, index)));
             Runnable check =
                 () -> {
-                  assertThat(indexOnDisk()).isGreaterThanOrEqualTo(index);
+                  assertThat(writtenIndex).isGreaterThanOrEqualTo(index);
                   released.add(task);
                 };
             if (world.chance(0.7)) {
@@ -69,9 +74,43 @@ class WitnessFileTest {
     }
   }
 
-  private long indexOnDisk() {
-    Slice bytes = new ByteReader(Slice.of(host.disk().image().files().get("witness"))).readSized();
-    var format = StoredFormat.of("skerry-witness", 1, WitnessFile.Content.class);
-    return format.decode(bytes).commits().getFirst().index();
+  /** With a disk that notes what was last written. */
+  private WitnessFile start(NodeContext given) {
+    Disk disk =
+        spy(
+            Disk.class,
+            given.disk(),
+            (_, opened) -> spy(DiskFile.class, (DiskFile) opened, this::noteWrite));
+    var context =
+        new NodeContext(
+            given.self(),
+            given.incarnation(),
+            given.cluster(),
+            given.loop(),
+            given.network(),
+            given.peers(),
+            disk,
+            given.store(),
+            given.formats(),
+            given.metrics(),
+            () -> 0);
+    return new WitnessFile(context, new LogClient(context));
+  }
+
+  private Object noteWrite(Object[] arguments, Object result) {
+    if (arguments != null && arguments[1] instanceof byte[] bytes && bytes.length > 0) {
+      var format = StoredFormat.of("skerry-witness", 1, WitnessFile.Content.class);
+      writtenIndex =
+          format.decode(new ByteReader(Slice.of(bytes)).readSized()).commits().getFirst().index();
+    }
+    return result;
+  }
+
+  private static <T> T spy(Class<T> type, T real, BiFunction<Object[], Object, Object> after) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) -> after.apply(arguments, method.invoke(real, arguments))));
   }
 }
