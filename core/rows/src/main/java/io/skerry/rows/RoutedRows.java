@@ -120,6 +120,7 @@ public final class RoutedRows {
   /**
    * The heap that they keep alive. With a new measurement in each line it is ten times the text.
    */
+  @SuppressWarnings("ReferenceEquality") // One array may be both.
   public long heapBytes() {
     long heap = bodies.length + keyHeapBytes + (long) HEAP_PER_ROW * count();
     heap += (long) Long.BYTES * entries.length + (sent == bodies ? 0 : sent.length);
