@@ -3,6 +3,7 @@ package io.skerry.cli.node;
 import com.sun.management.OperatingSystemMXBean;
 import io.skerry.base.cluster.Role;
 import io.skerry.cli.options.ByteSize;
+import io.skerry.runtime.FreshPages;
 import io.skerry.runtime.LowPriority;
 import io.skerry.runtime.StartupException;
 import java.lang.management.ManagementFactory;
@@ -61,8 +62,13 @@ public final class JvmOptions {
       List.of(
           "-XX:MinHeapFreeRatio=10",
           "-XX:-G1UseAdaptiveIHOP",
-          "-XX:InitiatingHeapOccupancyPercent=70",
           "-XX:-ClassUnloadingWithConcurrentMark");
+
+  /** Such a heap is marked once this much of its usual size is old. */
+  private static final int MARKED_PERCENT = 70;
+
+  /** G1's own share of a heap that may stay garbage. */
+  private static final int WASTED_PERCENT = 5;
 
   /**
    * A method that ran in training is compiled after 16 calls and not 128 or 20,000. A node's chores
@@ -253,9 +259,14 @@ public final class JvmOptions {
     // A heap that the JVM touches in advance must not grow, since it would touch each step in a
     // pause.
     boolean lean = machine != Machine.OWN && !extra.contains(PRE_TOUCH);
+    // A storage node's heap grows for minutes. It is committed whole, so that its pages can be
+    // provided outside the pauses, and stays small by being marked as soon as a small one.
+    boolean pagesAhead = lean && !crowded && role.role() == Role.STORAGE && !isCollectorChosen();
+    long firstMib = lean && !pagesAhead ? usualHeapBytes(role, machine) / MIB : heapMib;
     if (!isCollectorChosen()) {
       options.addAll(small ? List.of("-XX:+UseSerialGC") : G1);
-      options.addAll(lean && !small ? G1_LEAN : List.of());
+      options.addAll(
+          lean && !small ? leanOptions(usualHeapBytes(role, machine), firstMib * MIB) : List.of());
       // Long pauses there are waits for a core, and no reason to enlarge the heap.
       options.addAll(crowded && !small ? List.of("-XX:GCTimeRatio=1") : List.of());
       // A gateway copies all the requests that are in flight.
@@ -269,12 +280,13 @@ public final class JvmOptions {
     if (small) {
       options.addAll(SMALL);
     } else {
-      options.add("-Xms" + (lean ? usualHeapBytes(role, machine) / MIB : heapMib) + "m");
+      options.add("-Xms" + firstMib + "m");
       options.addAll(lean ? List.of() : List.of(PRE_TOUCH));
       // A collector that may shrink it does so whenever a pause has had to wait for a core.
       long youngMib = youngBytes(role, machine) / MIB;
       options.add("-XX:NewSize=" + youngMib + "m");
       options.add("-XX:MaxNewSize=" + youngMib + "m");
+      options.addAll(pagesAhead ? List.of(FreshPages.option(youngMib * MIB)) : List.of());
       options.add("-XX:CICompilerCount=2");
       options.addAll(LESS_INTERPRETING);
       options.addAll(role.role() == Role.STORAGE ? LESS_COMPILING : List.of());
@@ -288,6 +300,17 @@ public final class JvmOptions {
       }
     }
     extra.stream().filter(option -> !option.isEmpty()).forEach(options::add);
+    return options;
+  }
+
+  /** G1's shares are of the committed heap. */
+  private static List<String> leanOptions(long usualBytes, long committedBytes) {
+    List<String> options = new ArrayList<>(G1_LEAN);
+    options.add(
+        "-XX:InitiatingHeapOccupancyPercent="
+            + Math.max(1, MARKED_PERCENT * usualBytes / committedBytes));
+    options.add(
+        "-XX:G1HeapWastePercent=" + Math.max(1, WASTED_PERCENT * usualBytes / committedBytes));
     return options;
   }
 

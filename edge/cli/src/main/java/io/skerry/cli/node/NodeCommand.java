@@ -123,7 +123,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     common.security.checkMayListenOn(peers);
     NodeInfo self = new NodeInfo(roleOptions().role(), id, advertised(peers), zone);
     try (NodeFolder folder = new NodeFolder(directory)) {
-      WarmUp.runIfAsked();
+      WarmUp.runIfAsked(roleOptions());
       start(self, peers, folder).runUntilStopped();
     }
     return 0;

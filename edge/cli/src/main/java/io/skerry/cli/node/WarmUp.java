@@ -1,5 +1,6 @@
 package io.skerry.cli.node;
 
+import io.skerry.runtime.FreshPages;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
@@ -8,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -66,10 +68,11 @@ public final class WarmUp {
   }
 
   /** Comes before the node's threads start, since two that initialize classes can deadlock. */
-  static void runIfAsked() throws IOException, InterruptedException {
+  static void runIfAsked(RoleOptions role) throws IOException, InterruptedException {
     boolean crowded = Boolean.getBoolean(PROPERTY);
+    Optional<FreshPages> pages = FreshPages.ofThisHeap();
     if (crowded) {
-      touchHeap();
+      pages.ifPresentOrElse(all -> all.provideFirst(role.usualLiveBytes()), WarmUp::touchHeap);
     }
     String classes = System.getProperty(CLASSES_PROPERTY);
     if (classes != null) {
@@ -79,6 +82,7 @@ public final class WarmUp {
       awaitCompilers(POLLS_MAX, () -> true);
       LOG.info(DONE);
     }
+    pages.ifPresent(FreshPages::keepAhead);
   }
 
   /** Fills the first heap with garbage. A page's first use would otherwise stall a collection. */
