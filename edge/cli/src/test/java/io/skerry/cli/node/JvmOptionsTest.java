@@ -26,10 +26,12 @@ class JvmOptionsTest {
     storage.writeBuffer = new ByteSize(64 << 20);
     assertThat(flags(storage, Machine.CROWDED))
         .contains("-XX:InitialHeapSize=" + (54 << 20), "-XX:MaxHeapSize=" + (128 << 20))
-        .contains("-XX:ParallelGCThreads=1")
+        .contains("-XX:ParallelGCThreads=1", "-XX:InitiatingHeapOccupancyPercent=70")
         .doesNotContain("-XX:+AlwaysPreTouch");
     assertThat(flags(storage, Machine.SHARED))
-        .contains("-XX:InitialHeapSize=" + (76 << 20), "-XX:ParallelGCThreads=2");
+        .contains("-XX:InitialHeapSize=" + (128 << 20), "-XX:ParallelGCThreads=2")
+        .contains("-XX:InitiatingHeapOccupancyPercent=" + 70 * 76 / 128)
+        .doesNotContain("-XX:+AlwaysPreTouch");
     assertThat(flags(new GatewayOptions(), Machine.CROWDED))
         .contains("-XX:InitialHeapSize=" + (128 << 20), "-XX:ParallelGCThreads=4");
   }
