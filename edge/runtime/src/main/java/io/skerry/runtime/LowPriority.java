@@ -6,10 +6,11 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Has a thread give way to those that take writes, in this process and in others on the machine.
@@ -71,15 +72,28 @@ public final class LowPriority {
    * compiled yet, so every node's compiler wants a whole core just when the loops need it.
    */
   public static void lowerCompiler() throws IOException {
-    if (!Files.isDirectory(THREADS)) {
-      return;
+    for (Path thread : compilers()) {
+      lower(Integer.parseInt(thread.getFileName().toString()), COMPILERS_THIRD);
     }
-    try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREADS)) {
-      for (Path thread : threads) {
-        if (nameOf(thread).startsWith("C2 Compiler")) {
-          lower(Integer.parseInt(thread.getFileName().toString()), COMPILERS_THIRD);
-        }
-      }
+  }
+
+  /**
+   * Whether the optimizing compiler runs, or waits for a core. Where it cannot tell, it says no.
+   */
+  public static boolean compilerHasWork() {
+    try {
+      return compilers().stream().anyMatch(thread -> read(thread, "stat").contains(") R "));
+    } catch (IOException unknown) {
+      return false;
+    }
+  }
+
+  private static List<Path> compilers() throws IOException {
+    if (!Files.isDirectory(THREADS)) {
+      return List.of();
+    }
+    try (Stream<Path> threads = Files.list(THREADS)) {
+      return threads.filter(thread -> read(thread, "comm").startsWith("C2 Compiler")).toList();
     }
   }
 
@@ -96,9 +110,9 @@ public final class LowPriority {
     }
   }
 
-  private static String nameOf(Path thread) {
+  private static String read(Path thread, String file) {
     try {
-      return Files.readString(thread.resolve("comm"));
+      return Files.readString(thread.resolve(file));
     } catch (IOException ended) {
       return "";
     }

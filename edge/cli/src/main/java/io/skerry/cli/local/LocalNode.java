@@ -67,7 +67,7 @@ record LocalNode(
     launch.addAll(
         command.indexOf("-jar"),
         up.training && id.equals(id(options.role(), 1))
-            ? JvmOptions.forTraining(options.role(), recording(directory))
+            ? JvmOptions.forTraining(recording(directory))
             : up.warmsUp() && options.role() != Role.CONTROLLER
                 ? cache.warmingOptions(options.role())
                 : cache.options(options.role()));

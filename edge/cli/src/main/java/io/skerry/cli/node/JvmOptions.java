@@ -103,14 +103,18 @@ public final class JvmOptions {
           "-XX:PerBytecodeTrapLimit=1");
 
   /**
-   * A lower {@code InlineSmallCode} leaves these two out, and then each lambda that captures a
-   * value is made by a call into the JVM: see journal/cold-code.md.
+   * The compiler may leave these out by their size or their profile from training. Then each lambda
+   * that captures a value is made by the JVM, and each word of an array is read by two calls: see
+   * journal/cold-code.md.
    */
-  private static final List<String> INLINED_LAMBDAS =
+  private static final List<String> ALWAYS_INLINED =
       List.of(
-          "-XX:CompileCommand=quiet",
-          "-XX:CompileCommand=inline,java.lang.invoke.DirectMethodHandle::allocateInstance",
-          "-XX:CompileCommand=inline,java.lang.invoke.DirectMethodHandle::constructorMethod");
+          "java.lang.invoke.DirectMethodHandle::allocateInstance",
+          "java.lang.invoke.DirectMethodHandle::constructorMethod",
+          "jdk.internal.misc.Unsafe::*Unaligned",
+          "jdk.internal.misc.Unsafe::convEndian",
+          "io.skerry.base.bytes.Bytes::getLong",
+          "io.skerry.base.bytes.Bytes::putLong");
 
   /**
    * A quarter of the usual thresholds. Code that is not optimized updates counters, and where every
@@ -143,20 +147,6 @@ public final class JvmOptions {
           "-XX:CICompilerCount=6",
           "-XX:FreqInlineSize=50",
           "-XX:InlineSmallCode=500");
-
-  /**
-   * A method that was only ever inlined counts as not optimized, so a node that does not inline it
-   * would run it unoptimized. A storage node has much code that runs once a tick, and always cold.
-   */
-  private static final List<String> STORAGE_TRAINING =
-      List.of(
-          "-XX:Tier3InvokeNotifyFreqLog=6",
-          "-XX:Tier4InvocationThreshold=200",
-          "-XX:Tier4MinInvocationThreshold=50",
-          "-XX:Tier4CompileThreshold=2000",
-          "-XX:FreqInlineSize=10",
-          "-XX:MaxInlineSize=10",
-          "-XX:C1MaxInlineSize=10");
 
   /** Code that is busy only while a node starts. Were it trained, each node would compile it. */
   private static final List<String> STARTING_CODE =
@@ -290,7 +280,8 @@ public final class JvmOptions {
       options.add("-XX:CICompilerCount=2");
       options.addAll(LESS_INTERPRETING);
       options.addAll(role.role() == Role.STORAGE ? LESS_COMPILING : List.of());
-      options.addAll(role.role() == Role.STORAGE ? INLINED_LAMBDAS : List.of());
+      options.add("-XX:CompileCommand=quiet");
+      ALWAYS_INLINED.forEach(method -> options.add("-XX:CompileCommand=inline," + method));
       options.addAll(crowded ? LESS_INLINING : List.of());
       options.addAll(crowded ? OPTIMIZE_SOONER : List.of());
       if (System.getProperty("os.name").equals("Linux")) {
@@ -315,9 +306,8 @@ public final class JvmOptions {
   }
 
   /** What the node that a cache is made from has besides. */
-  public static List<String> forTraining(Role role, Path recording) {
+  public static List<String> forTraining(Path recording) {
     List<String> options = new ArrayList<>(TRAINING);
-    options.addAll(role == Role.STORAGE ? STORAGE_TRAINING : List.of());
     options.add("-XX:CompileCommand=quiet");
     STARTING_CODE.forEach(classes -> options.add("-XX:CompileCommand=exclude," + classes + ".*"));
     options.addAll(

@@ -1,6 +1,7 @@
 package io.skerry.cli.node;
 
 import io.skerry.runtime.FreshPages;
+import io.skerry.runtime.LowPriority;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
@@ -39,9 +40,9 @@ public final class WarmUp {
       Pattern.compile("Initializing '([\\w/$]+)'.* by thread \"(.*)\"");
 
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
-  private static final int POLLS_MAX = 60;
+  private static final int POLLS_MAX = 180;
 
-  /** Compilers that work for less than this between two polls have caught up. */
+  /** Compilers that work for less than this between two polls have caught up, or lack a core. */
   private static final long IDLE_MILLIS = 50;
 
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -110,13 +111,17 @@ public final class WarmUp {
     return System.getProperty(CLASSES_PROPERTY) != null;
   }
 
-  /** Returns once they have caught up with the training, or that is no longer worth waiting for. */
+  /**
+   * Returns once they have caught up with the training, or that is no longer worth waiting for. A
+   * method that is still queued then is interpreted until its turn comes.
+   */
   static void awaitCompilers(int secondsMax, BooleanSupplier worthIt) throws InterruptedException {
     CompilationMXBean compilers = compiles() ? ManagementFactory.getCompilationMXBean() : null;
     for (int poll = 0; compilers != null && poll < secondsMax && worthIt.getAsBoolean(); poll++) {
       long beforeMillis = compilers.getTotalCompilationTime();
       Thread.sleep(POLL_INTERVAL);
-      if (compilers.getTotalCompilationTime() - beforeMillis < IDLE_MILLIS) {
+      if (compilers.getTotalCompilationTime() - beforeMillis < IDLE_MILLIS
+          && !LowPriority.compilerHasWork()) {
         return;
       }
     }
