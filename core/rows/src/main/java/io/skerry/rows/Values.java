@@ -48,12 +48,11 @@ public final class Values {
   private static final long FINE_BITS_LIMIT = Double.doubleToRawLongBits(1e6);
   private static final long COARSE_BITS_LIMIT = Double.doubleToRawLongBits(MANTISSA_LIMIT / 1e4);
 
-  /** Five times this is one, modulo 2^64. */
+  // The inverse of five modulo 2^64, and its powers.
   private static final long FIFTH = 0xCCCC_CCCC_CCCC_CCCDL;
-
-  private static final long FIFTH_2 = FIFTH * FIFTH;
-  private static final long FIFTH_4 = FIFTH_2 * FIFTH_2;
-  private static final long FIFTH_8 = FIFTH_4 * FIFTH_4;
+  private static final long FIFTH_2 = 0x8F5C_28F5_C28F_5C29L;
+  private static final long FIFTH_4 = 0xD288_CE70_3AFB_7E91L;
+  private static final long FIFTH_8 = 0xC767_074B_22E9_0E21L;
 
   private Values() {}
 

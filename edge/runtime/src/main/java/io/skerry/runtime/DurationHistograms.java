@@ -92,9 +92,4 @@ final class DurationHistograms implements Collector {
         });
     return snapshot.build();
   }
-
-  @Override
-  public String getPrometheusName() {
-    return name;
-  }
 }
