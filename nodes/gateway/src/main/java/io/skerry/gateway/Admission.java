@@ -247,7 +247,8 @@ final class Admission {
       int region = packed.region(run);
       if (isPlainlyOpen(region, write, small)) {
         continue;
-      } else if (!isOpen(region, write, small)) {
+      }
+      if (!isOpen(region, write, small)) {
         fits = block(write, region, false);
       } else if (limitOf(region) != null) {
         addShare(write, run);

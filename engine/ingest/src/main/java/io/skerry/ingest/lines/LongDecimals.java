@@ -42,7 +42,7 @@ final class LongDecimals {
     }
     int top = (int) (product >>> 63);
     long rounded = ((product >>> (9 + top)) + 1) >>> 1;
-    long exponent = top + 11 - zeros - POWER_BITS[places] + FRACTION_BITS + Double.MAX_EXPONENT;
+    long exponent = top + 11L - zeros - POWER_BITS[places] + FRACTION_BITS + Double.MAX_EXPONENT;
     return Double.longBitsToDouble(((exponent - 1) << FRACTION_BITS) + rounded);
   }
 }
