@@ -51,10 +51,12 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [The road of the write path's speed](ingest-speed.md)
 - [What a part costs a storage node](cost-of-a-part.md)
 - [What a message costs a storage node](cost-of-a-message.md)
-- [A loop that always wakes cold](cold-loops.md)
+- [A loop that always wakes cold](cold-loops.md) (superseded in part)
+- [What is left in a storage loop](cold-code.md)
 - [Numbers in place of labels](series-numbers.md) (superseded in part)
 - [A table of series that outlives flushes](table-of-series.md)
 - [The log acknowledges to the gateway](receipts.md)
+- [A fence costs its neighbours no resend](fences-in-batches.md)
 - [Direct fan-out against cells](fan-out.md)
 - [Gateways that relay for each other](relay.md)
 - [Taking the leader off the write path](granted-append.md)
@@ -68,7 +70,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Bytes between zones](bytes-between-zones.md)
 - [The transport: one loop, and fewer wake-ups](transport.md)
 - [A node checks whom it has reached](whom-a-node-has-reached.md)
-- [The codec: records stay, and the bytes become Protocol Buffers](message-codec.md)
+- [The codec: records stay, and the bytes become Protocol Buffers](message-codec.md) (superseded in part)
 
 ## Input
 

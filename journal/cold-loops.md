@@ -1,3 +1,5 @@
+Superseded in part: [compiling rare branches at once had a cost, and the codec has no streams now](cold-code.md).
+
 # A loop that always wakes cold
 
 ## The problem

@@ -1,3 +1,5 @@
+Superseded in part: [the codec no longer uses the library's streams](cold-code.md#each-change).
+
 # The codec: records stay, and the bytes become Protocol Buffers
 
 ## The problem

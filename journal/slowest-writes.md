@@ -58,4 +58,4 @@ The larger young generation made 837 pauses in place of 2,021, but longer ones, 
 - **Five runs were many seconds behind at the start, and four had not caught up after 100 s.** One of those lost only half a core to the host. Gateways' loops were the narrowest place: each ran for 30 to 40% of the time, and waited for a core for over half.
   In three of them a write waited 0.6 to 1.3 s for its tick, and 0.1 s for packing. No stage on the storage nodes or the log took over 40 ms in the middle.
 - **Such an overload moved regions.** In two runs 223 and 4,044 left nodes that were judged sick, and in two others 711 and 1,217 failed over. Storage loops waited for a core for only a tenth of the time, so the controller most likely never took the cluster to be short of CPU.
-- Two in five shuffled writes got their last acknowledgement from a storage node, and not from the log. We did not find out why.
+- Two in five shuffled writes got their last acknowledgement from a storage node, and not from the log. [Moves were the cause](fences-in-batches.md).
