@@ -42,6 +42,15 @@ And the restore's endpoint silently took a bucket's last point where the rules e
 `CopiedRollupsModelTest` fills a simulated cluster with pairs, a skewed counter, revisions and deletes, and imports its export in a shuffled order into one with another partition label. Both move, split and crash. Fourteen queries must answer the same, estimates included, and sums must equal a model's.
 With the hold ignored, 2 of its 6 seeds fail, which are those whose export is raw, and all 6 of `RevisionsModelTest`.
 
+### What an independent test found
+
+| On real processes | Fix |
+| --- | --- |
+| `cat export.jsonl late.jsonl \| skerry import` sent the second file under the first one's hold. Its reading was acknowledged and hidden in a bucket, where alone it got 400 | An export has a last line, which ends the hold. That also tells a file that was cut short. A series that the first line does not select stops the import |
+| Two pieces of a pair's raw points, with a rollup between their imports, had 61 scrapes in an hour of 60. One replica's sample lay on each side of the cut | An export is refused if a replica's raw sample at rolled-up times lies within the pair's interval of a bound. Buckets may be cut apart, since they carry their notes |
+
+The import could not refuse the second case: when the first piece comes, nothing says that another will.
+
 ### Measured
 
 `tools/bench/copy-rollups.py 1000 90` copies hourly buckets between two clusters on the same three cores, and compares six functions for each meter. A build shared those cores, so the times are upper bounds. They include the command's start.

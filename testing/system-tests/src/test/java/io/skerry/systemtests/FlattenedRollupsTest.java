@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +50,8 @@ class FlattenedRollupsTest {
       checkExports(cluster);
       checkRestores(cluster, other);
       checkImports(cluster, other);
+      checkLinesOfAnotherSource(other);
+      checkCutsAmongAPairsSamples(cluster);
     }
   }
 
@@ -134,6 +137,50 @@ class FlattenedRollupsTest {
     }
     assertThatThrownBy(() -> skerry(other, "import", first))
         .hasMessageContaining("delete the rest first");
+  }
+
+  /** They would be acknowledged, and hidden in the buckets that the cluster has by now. */
+  private void checkLinesOfAnotherSource(LocalCluster other) throws Exception {
+    Path file = dir.resolve("joined.jsonl");
+    String begin = "{\"rollups\":{\"match\":[\"m_wh{id='none'}\"]}}\n";
+    String end = "{\"rollups\":\"end\"}\n";
+    String late =
+        "{\"metric\":{\"__name__\":\"m_wh\",\"id\":\"old\"},\"values\":[7],\"timestamps\":[%d000]}\n"
+            .formatted(old + 90);
+    Map.of(
+            begin + end + late,
+            "left out 1",
+            begin + late + end,
+            "does not select this series",
+            begin,
+            "lacks its last line",
+            begin + begin + end,
+            "lacks its last line")
+        .forEach(
+            (lines, error) ->
+                assertThatThrownBy(
+                        () -> skerry(other, "import", Files.writeString(file, lines).toString()))
+                    .hasMessageContaining(error));
+  }
+
+  /** One scrape lies on both sides of an hour's end, and its rollup waits for the grace. */
+  private void checkCutsAmongAPairsSamples(LocalCluster cluster) throws Exception {
+    String sample = "pair,replica=%s v=1 %d000000000\n";
+    String scrapes =
+        sample.formatted("a", old - 5 * HOUR)
+            + sample.formatted("b", old - 1)
+            + sample.formatted("a", old + 1);
+    assertThat(cluster.write(scrapes).statusCode()).isEqualTo(204);
+    cluster
+        .client()
+        .post("/admin/retention?period=2d&match=pair_v&rollup=1h:7y&grace=1d&confirm=true");
+    Path file = dir.resolve("pair.jsonl");
+    for (String cut : List.of("--end=" + old, "--start=%d.001".formatted(old))) {
+      assertThatThrownBy(() -> export(cluster, file, "pair_v", cut))
+          .hasMessageContaining("a scrape could count in both pieces");
+    }
+    skerry(cluster, "export", "pair_v", "--end=" + (old - 2 * HOUR), "-o", file.toString());
+    assertThat(file).content().contains("\"replica\":\"a\"").endsWith("{\"rollups\":\"end\"}\n");
   }
 
   /** Returns the number of points. */

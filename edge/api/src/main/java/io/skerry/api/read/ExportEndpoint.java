@@ -119,9 +119,11 @@ final class ExportEndpoint {
     boolean withRollups = ExportedRollups.areCarried(request, filters, exact);
     if (withRollups) {
       ExportedRollups.announce(request, filters.getFirst(), out);
-    }
-    if (!replicas.isNamedBy(filters)) {
-      stream(request, linesOf(filters, exact, withRollups, request), lines, out);
+      stream(request, linesOf(filters, exact, true, request), lines, out);
+      ExportedRollups.conclude(out);
+      return;
+    } else if (!replicas.isNamedBy(filters)) {
+      stream(request, linesOf(filters, exact, false, request), lines, out);
       return;
     }
     var older = linesOf(replicas.whereOrdinary(true, filters), exact, false, request);

@@ -5,16 +5,19 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.format.Feature;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.query.protocol.SeriesStreamReader;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.Labels;
 import io.skerry.series.SeriesKey;
-import io.skerry.series.retention.RolledUpTimes;
 import io.skerry.series.retention.Rollup;
 import io.skerry.series.retention.TimeRanges;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 
 /**
@@ -28,15 +31,15 @@ import java.util.function.LongBinaryOperator;
 final class ExportedRollups implements SeriesStreamReader.Listener {
   static final String PARAMETER = "rollups";
 
-  private final RolledUpTimes rolledUp;
+  private final Function<SeriesKey, TimeRanges> sought;
   private Labels series = Labels.EMPTY;
   private TimeRanges times = TimeRanges.NONE;
 
-  /** Which series is rolled up when, or an empty text until one is found. */
+  /** When the series has a point that is sought, or an empty text until one is found. */
   private String found = "";
 
-  private ExportedRollups(RolledUpTimes rolledUp) {
-    this.rolledUp = rolledUp;
+  private ExportedRollups(Function<SeriesKey, TimeRanges> sought) {
+    this.sought = sought;
   }
 
   /** Whether the export has to carry rollups. If it has to and cannot, it is refused. */
@@ -46,8 +49,8 @@ final class ExportedRollups implements SeriesStreamReader.Listener {
       var _ = request.parameters().choice(PARAMETER, "last");
       return false;
     }
-    String found = search(request, filters);
-    if (found.isEmpty()) {
+    ExportedRollups rolledUp = searchRolledUp(request, filters);
+    if (rolledUp.found.isEmpty()) {
       return false;
     }
     Optional<String> objection =
@@ -56,9 +59,14 @@ final class ExportedRollups implements SeriesStreamReader.Listener {
             : Optional.of("only an exact export as JSON lines carries rollups whole");
     if (objection.isPresent()) {
       throw QueryException.execution(
-          ("%s, and %s. You can also start well after %s, export a query for sums or means, or ask"
-                  + " for each bucket's last point with rollups=last (--rollups last)")
-              .formatted(found, objection.get(), timeOf(request.rolledUp().latestNanos())));
+          ("%s is rolled up at %s, and %s. You can also start well after %s, export a query for"
+               + " sums or means, or ask for each bucket's last point with rollups=last (--rollups"
+               + " last)")
+              .formatted(
+                  rolledUp.series,
+                  rolledUp.found,
+                  objection.get(),
+                  timeOf(request.rolledUp().latestNanos())));
     }
     return true;
   }
@@ -78,7 +86,13 @@ final class ExportedRollups implements SeriesStreamReader.Listener {
     out.raw("}}\n");
   }
 
-  private static Optional<String> objection(Request request, List<ReadTask.Filter> filters) {
+  /** Its last line. Whatever an import finds after it is of another source. */
+  static void conclude(JsonWriter out) {
+    out.raw("{\"rollups\":\"end\"}\n");
+  }
+
+  private static Optional<String> objection(Request request, List<ReadTask.Filter> filters)
+      throws IOException {
     if (!Feature.EXPORTED_ROLLUPS.isOnAt(request.knownFormatLevel())) {
       return Optional.of(Feature.EXPORTED_ROLLUPS.refusal("an export of rollups"));
     } else if (request.replicas().isNamedBy(filters)) {
@@ -90,10 +104,40 @@ final class ExportedRollups implements SeriesStreamReader.Listener {
     long wholeEnd = widened(end, Rollup::bucketEnd, Math::max, request, filters);
     if (wholeStart < start) {
       return Optional.of("the start may cut a bucket, which begins at " + timeOf(wholeStart));
+    } else if (wholeEnd > end) {
+      return Optional.of("the end may cut a bucket, which ends at " + timeOf(wholeEnd));
+    } else if (cutsPair(start, request, filters) || cutsPair(end, request, filters)) {
+      return Optional.of(
+          "the range is cut among an HA pair's samples that still await their rollup, so a scrape"
+              + " could count in both pieces. Cut elsewhere, or by series");
     }
-    return wholeEnd > end
-        ? Optional.of("the end may cut a bucket, which ends at " + timeOf(wholeEnd))
-        : Optional.empty();
+    return Optional.empty();
+  }
+
+  /**
+   * A sample is judged by the other replica's on both sides of it. The importing cluster may roll
+   * one piece up before the next has come, and a bucket cannot be judged again.
+   */
+  private static boolean cutsPair(long nanos, Request request, List<ReadTask.Filter> filters)
+      throws IOException {
+    long reach = TimeUnit.MILLISECONDS.toNanos(request.replicas().intervalMillis());
+    if (nanos < Long.MIN_VALUE + reach || nanos > Long.MAX_VALUE - reach) {
+      return false;
+    }
+    List<ReadTask.Filter> near =
+        filters.stream()
+            .filter(each -> request.mayMeetRollups(List.of(each.between(nanos, nanos))))
+            .map(each -> each.between(nanos - reach, nanos + reach))
+            .toList();
+    var copies =
+        new ReadTask.StreamPoints(ReplicaFilters.forImport(near, request.knownFormatLevel()), true);
+    var search =
+        new ExportedRollups(
+            key ->
+                ReplicaMarks.seriesLength(key.bytes(), key.offset(), key.length()) < key.length()
+                    ? request.rolledUp().timesOf(key)
+                    : TimeRanges.NONE);
+    return !search.in(copies, request).found.isEmpty();
   }
 
   /** The farthest edge of the buckets that the filters may have at a time, or else that time. */
@@ -109,7 +153,8 @@ final class ExportedRollups implements SeriesStreamReader.Listener {
         .reduce(nanos, farther);
   }
 
-  private static String search(Request request, List<ReadTask.Filter> filters) throws IOException {
+  private static ExportedRollups searchRolledUp(Request request, List<ReadTask.Filter> filters)
+      throws IOException {
     List<ReadTask.Filter> old =
         filters.stream()
             .filter(each -> request.mayMeetRollups(List.of(each)))
@@ -119,20 +164,25 @@ final class ExportedRollups implements SeriesStreamReader.Listener {
                         each.minNanos(),
                         Math.min(each.maxNanos(), request.rolledUp().latestNanos())))
             .toList();
-    var search = new ExportedRollups(request.rolledUp());
-    if (!old.isEmpty()) {
-      var reader = new SeriesStreamReader(search);
-      // As a delete would, it also finds a bucket that the range only cuts.
+    // As a delete would, it also finds a bucket that the range only cuts.
+    return new ExportedRollups(request.rolledUp()::timesOf)
+        .in(new ReadTask.StreamPoints(old, true, true), request);
+  }
+
+  /** Reads until a point is found. */
+  private ExportedRollups in(ReadTask task, Request request) throws IOException {
+    if (!task.filters().isEmpty()) {
+      var reader = new SeriesStreamReader(this);
       request.search(
-          new ReadTask.StreamPoints(old, true, true),
+          task,
           chunk -> {
             for (var in = new ByteReader(chunk); in.hasRemaining(); ) {
               reader.readEntry(in);
             }
-            return search.found.isEmpty();
+            return found.isEmpty();
           });
     }
-    return search.found;
+    return this;
   }
 
   private static String timeOf(long nanos) {
@@ -141,15 +191,17 @@ final class ExportedRollups implements SeriesStreamReader.Listener {
 
   @Override
   public void begin(SeriesKey key) {
-    series = key.toLabels();
-    times = rolledUp.timesOf(key);
+    if (found.isEmpty()) {
+      series = key.toLabels();
+      times = sought.apply(key);
+    }
   }
 
   @Override
   public void timestamps(long[] nanos, int count, boolean repeated) {
     for (int at = 0; at < count && found.isEmpty(); at++) {
       if (times.contains(nanos[at])) {
-        found = series + " is rolled up at " + timeOf(nanos[at]);
+        found = timeOf(nanos[at]);
       }
     }
   }

@@ -39,7 +39,7 @@ public record BucketTexts(RolledUpTimes rolledUp, boolean mayFlatten) implements
       throw new HttpException(
           400,
           "rolled-up times take writes only while a restore or an import holds rollups off, and"
-              + " this one's hold has ended or never began");
+              + " this one's hold has ended or never began. The command must be of 0.9.0 or later");
     }
     return new BucketTexts(expiry.rolledUp(), "last".equals(exchange.parameter("rollups")));
   }

@@ -73,10 +73,7 @@ public final class ImportCommand extends AdminCommand {
     } catch (NoSuchFileException missing) {
       throw missing;
     } catch (IOException failure) {
-      String advice =
-          rolledUp == null
-              ? "and is safe to repeat"
-              : "so delete what it wrote at rolled-up times before you repeat it";
+      String advice = rolledUp == null ? "and is safe to repeat" : RolledUpTarget.AFTER_A_STOP;
       throw new IOException(
           failure.getMessage() + ". The import stopped partway, " + advice, failure);
     } finally {
@@ -95,29 +92,48 @@ public final class ImportCommand extends AdminCommand {
   /** Returns the number of series. */
   private long sendAll(ClusterClient client, Importer importer, String plainUrl)
       throws IOException {
+    SeriesReader.Announcements announcements =
+        (where, rollups) -> {
+          if (rollups.isObject()) {
+            openRolledUpTimes(client, importer, where, rollups);
+          } else {
+            importer.sendTo(plainUrl);
+            closeRolledUpTimes();
+          }
+        };
     long count = 0;
     for (String file : files) {
+      String source = file.equals("-") ? "standard input" : file;
       try (InputStream in = open(file)) {
-        count +=
-            importer.add(
-                file.equals("-") ? "standard input" : file,
-                in,
-                (where, rollups) -> openRolledUpTimes(client, importer, where, rollups));
+        count += importer.add(source, in, announcements, this::checkIsAnnounced);
       }
-      if (rolledUp != null) {
-        importer.sendTo(plainUrl);
-        closeRolledUpTimes();
-      }
+      checkExportHasEnded(importer, source);
     }
     importer.finish();
     return count;
   }
 
+  /** Nothing has shown that other series are empty at rolled-up times. */
+  private void checkIsAnnounced(SeriesReader.Series series) {
+    if (rolledUp != null && !rolledUp.selects(name -> series.labels().path(name).asString(""))) {
+      throw new StartupException(
+          "%s: the export's first line does not select this series, so the import stopped partway, %s"
+              .formatted(series.where(), RolledUpTarget.AFTER_A_STOP));
+    }
+  }
+
+  private void checkExportHasEnded(Importer importer, String where) throws IOException {
+    if (rolledUp != null) {
+      importer.finish();
+      throw new IOException(where + ": an export of rollups lacks its last line");
+    }
+  }
+
   /** For the lines that follow an export's first, which says what that export selected. */
   private void openRolledUpTimes(
       ClusterClient client, Importer importer, String where, JsonNode export) throws IOException {
+    checkExportHasEnded(importer, where);
     importer.finish();
-    closeRolledUpTimes();
     if (!extraLabels.isEmpty() || revision != null) {
       throw refusal(where, "they cannot go with --extra-label or --revision");
     }

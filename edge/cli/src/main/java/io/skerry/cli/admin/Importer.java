@@ -4,6 +4,7 @@ import io.skerry.base.NameKeptApart;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -33,14 +34,20 @@ final class Importer {
 
   /** Returns the number of lines, which may not all be sent yet. */
   long add(String source, InputStream in) throws IOException {
-    return add(source, in, SeriesReader.Announcements.REFUSED);
+    return add(source, in, SeriesReader.Announcements.REFUSED, _ -> {});
   }
 
-  synchronized long add(String source, InputStream in, SeriesReader.Announcements announcements)
+  /** The check sees each line before it is sent, and may throw. */
+  synchronized long add(
+      String source,
+      InputStream in,
+      SeriesReader.Announcements announcements,
+      Consumer<SeriesReader.Series> check)
       throws IOException {
     long count = 0;
     try (var reader = new SeriesReader(source, in, SERIES_MEMORY_BYTES)) {
       for (SeriesReader.Series series; (series = reader.next(announcements)) != null; count++) {
+        check.accept(series);
         laneOf(series.labels()).add(series);
       }
     }

@@ -178,7 +178,10 @@ public final class RestoreCommand extends AdminCommand {
               () -> "restored %,d points".formatted(importer.stored()));
     } catch (IOException | MalformedException failure) {
       throw new IOException(
-          failure.getMessage() + ". The restore stopped partway, and is safe to repeat", failure);
+          failure.getMessage()
+              + ". The restore stopped partway, "
+              + (withBuckets ? RolledUpTarget.AFTER_A_STOP : "and is safe to repeat"),
+          failure);
     }
     String text =
         "restored %,d points of %,d series from %s"

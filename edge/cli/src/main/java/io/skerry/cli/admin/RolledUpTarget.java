@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * anything left in its own buckets there, and nothing may be rolled up until this is closed.
  */
 final class RolledUpTarget implements AutoCloseable {
+  static final String AFTER_A_STOP =
+      "so delete what it wrote at rolled-up times before you repeat it";
+
   private final ClusterClient client;
   private final String gateway;
   private final GatewayStore store;
@@ -57,6 +61,15 @@ final class RolledUpTarget implements AutoCloseable {
   /** Whether any of the selected points would lie at rolled-up times. */
   boolean isNeeded() {
     return untilNanos().isPresent();
+  }
+
+  /** Whether it selects a series, given by the value of each label. */
+  boolean selects(UnaryOperator<String> labels) {
+    return asked.stream()
+        .anyMatch(
+            each ->
+                each.matchers().stream()
+                    .allMatch(matcher -> matcher.matches(labels.apply(matcher.name()))));
   }
 
   /** The selections, with the rest of the buckets that their range cuts. */

@@ -61,7 +61,7 @@ final class SeriesReader implements Closeable {
     timestamps = new Spool(memoryBytes);
   }
 
-  /** Takes the line with which an export of rollups begins. */
+  /** Takes the lines with which an export of rollups begins and ends. */
   interface Announcements {
     Announcements REFUSED =
         (where, _) -> {
@@ -76,7 +76,7 @@ final class SeriesReader implements Closeable {
     return next(Announcements.REFUSED);
   }
 
-  /** The same, where an export of rollups may begin before it. */
+  /** The same, where an export of rollups may begin or end before it. */
   @Nullable Series next(Announcements announcements) throws IOException {
     try {
       while (json.nextToken() != null) {

@@ -322,7 +322,10 @@ public final class JsonLinesParser {
         expect(!isRevised || !isVoid, "an overwritten value cannot have a revision");
         points.checkIsTimely(metric, key, nanos);
         if (hasBuckets) {
-          expect(tag == Values.STRING && !isCopy, NO_BUCKET);
+          expect(
+              !isCopy,
+              "its buckets have the replica label, which was an ordinary one in their cluster");
+          expect(tag == Values.STRING, NO_BUCKET);
           addBucket(metric, key, nanos);
           continue;
         }

@@ -15,10 +15,16 @@ import java.util.stream.Stream;
  * the replica}, which select an HA pair's copies.
  *
  * @param label the replica label, or an empty text
+ * @param intervalMillis see {@link ReplicaMarks#INTERVAL}
  */
-public record ReplicaFilters(String label) {
+public record ReplicaFilters(String label, long intervalMillis) {
+  public ReplicaFilters(String label) {
+    this(label, ReplicaMarks.DEFAULT_INTERVAL.toMillis());
+  }
+
   public static ReplicaFilters of(ClusterSettings settings) {
-    return new ReplicaFilters(settings.get(ReplicaMarks.LABEL));
+    return new ReplicaFilters(
+        settings.get(ReplicaMarks.LABEL), settings.get(ReplicaMarks.INTERVAL));
   }
 
   public boolean isNamedBy(List<Filter> filters) {
