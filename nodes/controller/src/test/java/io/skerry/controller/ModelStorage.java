@@ -206,9 +206,9 @@ final class ModelStorage implements StorageLink.Listener {
         cluster.written(formatted) >> halvings,
         cluster.buffers[formatted] >> halvings,
         cluster.fileBytes.getOrDefault(formatted, 0L) >> halvings,
-        cluster.readRates.getOrDefault(formatted, 0L)
+        (cluster.readRates.getOrDefault(formatted, 0L)
                 * (cluster.world.nowNanos() / 1_000_000)
-                / 1000
+                / 1000)
             >> halvings,
         0);
   }

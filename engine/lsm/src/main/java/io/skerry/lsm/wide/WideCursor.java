@@ -113,7 +113,7 @@ abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, R
 
   @Override
   public long batch() {
-    return (passed + current) / scan.batchSeries;
+    return ((long) passed + current) / scan.batchSeries;
   }
 
   @Override
