@@ -294,7 +294,7 @@ final class KeyBatches {
 
   /** The table that has all the keys, if they are known by its numbers. */
   @Nullable KeyTable table() {
-    return alone || numbered != null ? scans.getLast().table() : null;
+    return tableNumbersAlone != null || numbered != null ? scans.getLast().table() : null;
   }
 
   /** The {@link #table}'s number for a key of the batch. */
