@@ -89,6 +89,12 @@ public final class Compactor {
   private final RollupSchedule rollups;
   private final SequencedMap<Integer, Checkpointer> queue = new LinkedHashMap<>();
   private final SequencedMap<Integer, Checkpointer> historyQueue = new LinkedHashMap<>();
+
+  /**
+   * Those that were passed over while flushes lag, so that each call need not count their files.
+   */
+  private final SequencedMap<Integer, Checkpointer> putOff = new LinkedHashMap<>();
+
   private final List<Checkpointer> running = new ArrayList<>();
 
   /** The one of those that works on its history. */
@@ -145,6 +151,14 @@ public final class Compactor {
         rewrite(region, false);
       }
     }
+    if (flushesLag) {
+      putOff.values().removeIf(Checkpointer::closed);
+    } else {
+      putOff
+          .reversed()
+          .forEach((number, region) -> queue.putFirst(number, queue.getOrDefault(number, region)));
+      putOff.clear();
+    }
     for (int left = queue.size(); left > 0 && running.size() < SLOTS && !queue.isEmpty(); left--) {
       Checkpointer region = queue.pollFirstEntry().getValue();
       boolean mergesWait =
@@ -156,7 +170,7 @@ public final class Compactor {
                       .count()
                   < manyFiles;
       if (mergesWait && !region.rewriteTurns().purgeWaits) {
-        queue.put(region.region(), region);
+        putOff.put(region.region(), region);
       } else if (region.beginRewrite()) {
         rewrite(region, mergesWait);
       }
