@@ -1,0 +1,68 @@
+# What a point costs after its commit
+
+## The problem
+
+On twelve storage nodes, loading rows took 1.0 of 6.6 cores, flushes 0.33, volumes 0.21 and loading tables after moves 0.12. A profile of two minutes shows no merge, so a slice ran for longer:
+a twelfth of the day on two nodes with 80 regions, and buffers, caches and a topic's budget in proportion. There volumes cost more than flushes, and fetching files grew from minute 12 on.
+
+The aim was half. **It is missed.** In the slice, minutes 5 to 8, one run of each on a busy machine:
+
+| Millicores | f9264bab | 37680ef5 |
+| --- | --: | --: |
+| Loading rows, live and replayed | 79 | 59 |
+| Volumes | 54 | 0 |
+| Flushes | 41 | 36 |
+| Loading tables | 11 | 9 |
+| Uploads | 10 | 6 |
+| Probes for new series | 8 | 3 |
+| All of these | 203 | 113 |
+
+Merges add about 30 to each column, averaged over time, and describing their files about 5 to the second.
+
+## The roofline
+
+On this machine a simple pass over a column takes 0.6 ns an entry, and a counting sort's step 3 ns a row. The day's mean row has 2.2 values. It needs three numbers of its head read one after another, a look-up, a copy,
+a sort, and two passes for each value: about 40 ns by that arithmetic. A flush should take about 20 ns a point. Both are at two to three times that.
+
+## What was changed
+
+**Loading.** Four bytes for each key give its group and slot, so most rows need no hash, record or schema's number. Changes are added to decoded numbers, and a block's column takes two passes, not five.
+ROWS
+
+**Rare wide values are patches.** One float of full precision widened its block's column to nine bytes a value. Now such values lie before the column, and its lowest distances name them, so a reader makes no search.
+Rows of 300 small integers, with 2% of such floats, took 2.2 bytes a point in 0.8.0, then 9.0, and now 1.5.
+
+**The newest eight provisional files get no volume.** Each flush passed the threshold of 1 MiB, so its file was outlined and the region's volume written again, only for a merge to replace both.
+The price is that a cold list of labels opens up to eight files more.
+
+**A probe for a new series looks back a minute first,** then twenty, then two days. It had opened every file, and fetched the young ones whole, to find a point three seconds old.
+
+**A young file that the cache has pushed out comes in ranges.** Once the last hour's files outgrew `--cache`, each miss of a page fetched megabytes, which pushed out what the next panel needed.
+A node that flushed 0.6 MB/s fetched 20 to 30. CACHE
+
+**Smaller ones.** A stored table's shared labels are looked up once, and only a label's first use is hashed for the summary. A file's keys are compared in one walk, not two. Merges that wait for flushes no longer have their files counted at each checkpoint, which took an eighth of a loop with 4,000 regions.
+
+## What failed
+
+None was committed.
+
+| Try | Result |
+| --- | --- |
+| Heads read in a loop of their own, and values copied once | 6 to 10% of loading, for a second decoder |
+| A flush touches all fields of the next streams | 68.5 ns a point against 69.3. The time moved to the touches |
+| Pruning the search for near decimals | Under 2% of a merge |
+
+Tails of fixed width were not built. By arithmetic they save 5 ns a value, but double a meter's tail.
+
+## Wrong guesses
+
+- That probes alone made the fetching grow. They led the profile, but without them it grew as before.
+- That a row's look-up was most of its cost. With it nearly gone, decoding, appending and sealing are about a third each.
+
+## What stands in the way
+
+- **A flush gathers in the order of keys, and blocks are in the order of arrival.** That is a third of it, in cache misses. Turning each group around in one sequential pass might save a fifth, for a second copy of the buffer.
+- **Little can be kept from flush to flush.** A region moves about as often as it flushes, and some of its keys change each time.
+- **A first merge takes 75 to 80 ns a point,** or 0.4 cores for the day, on files from the slice. Its inputs have about 35 points a chunk, so none can be copied. A third is the dense coding of floats of full precision, and a fifth is times, which are coded again for each field.
+- **A move replays 0.7 rows for each that is written.** Flushing a large buffer before its move would save 3 to 5% of a storage node by arithmetic, and make more files for reads and merges. It [lost once](cost-of-flushes.md#what-lost), and was not built again.
+- **A small region's first flush is six synced puts and a deletion,** which took seven times as long as coding its file in a directory. That is the last flush on 150 nodes.
