@@ -134,15 +134,9 @@ public final class CachedObjects {
     return bytes <= disk.capacityBytes() / UNASKED_DIVISOR && disk.isWritable();
   }
 
-  /**
-   * Whether {@link #readFromWhole} gains anything. An object that the cache could not keep would
-   * only push out others, whose next readers would do the same.
-   */
-  public boolean isWorthFetchingWhole(String object, long size) {
-    return size > SMALL_BYTES
-        && size <= WHOLE_BYTES_MAX
-        && hasRoomFor(size)
-        && !disk.hasCrowdedOut(object);
+  /** Whether {@link #readFromWhole} gains anything for an object of this size. */
+  public boolean isWorthFetchingWhole(long size) {
+    return size > SMALL_BYTES && size <= WHOLE_BYTES_MAX && hasRoomFor(size);
   }
 
   private static Fetch around(String object, int size, int start, int end, boolean inSegments) {

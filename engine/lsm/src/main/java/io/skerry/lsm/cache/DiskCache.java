@@ -47,8 +47,6 @@ public final class DiskCache {
   /** A longer call could be taken for a disk that hangs. */
   private static final int CALL_BYTES_MAX = 1 << 20;
 
-  private static final int CROWDED_OUT_MAX = 16 << 10;
-
   /** No cached range of an object lies within another, so their ends ascend with their offsets. */
   private record Range(String object, long offset, int length) {
     long end() {
@@ -80,9 +78,6 @@ public final class DiskCache {
 
   /** The files of {@link LocalFiles}, which are neither charged nor evicted. */
   private final Set<String> apart = ConcurrentHashMap.newKeySet();
-
-  /** The objects of which some range has had to make way, the latest last. */
-  private final SequencedSet<String> crowdedOut = new LinkedHashSet<>();
 
   private long usedBytes;
   private boolean loaded;
@@ -156,11 +151,6 @@ public final class DiskCache {
       at = range.end();
     }
     return true;
-  }
-
-  /** Whether it has lately dropped some of an object for want of room. */
-  synchronized boolean hasCrowdedOut(String object) {
-    return crowdedOut.contains(object);
   }
 
   /** Whether the last write to the disk succeeded. */
@@ -279,7 +269,6 @@ public final class DiskCache {
 
   private synchronized List<String> unwantedTwice(Set<String> wanted) {
     loadOnce();
-    crowdedOut.retainAll(wanted);
     Set<String> before = unwanted;
     unwanted = new TreeSet<>(byObject.keySet());
     unwanted.removeAll(wanted);
@@ -321,10 +310,6 @@ public final class DiskCache {
     while (usedBytes > capacityBytes && !byUse.isEmpty()) {
       evicted.add(byUse.getFirst());
       withdraw(evicted.getLast());
-      crowdedOut.addLast(evicted.getLast().object);
-      if (crowdedOut.size() > CROWDED_OUT_MAX) {
-        crowdedOut.removeFirst();
-      }
     }
     return evicted;
   }
