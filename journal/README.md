@@ -175,6 +175,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [How a burst of reads held up writes](read-bursts.md)
 - [Wide scans of recent data](wide-scans.md) (superseded in part)
 - [A write buffer in columns, and scans by key numbers](buffer-in-columns.md)
+- [What a point costs after its commit](after-the-commit.md)
 - [Joins, and queries that do not fit](joins.md)
 - [Local days and calendar months](calendar-steps.md)
 - [Bills that are right or refused](bills.md)

@@ -27,7 +27,15 @@ a sort, and two passes for each value: about 40 ns by that arithmetic. A flush s
 ## What was changed
 
 **Loading.** Four bytes for each key give its group and slot, so most rows need no hash, record or schema's number. Changes are added to decoded numbers, and a block's column takes two passes, not five.
-ROWS
+`tools/bench/region-cost`, old and new sharing a core, in three pairs with the same digest of answers:
+
+| ns | Before | After |
+| --- | --- | --- |
+| Loading a row | 240, 271, 255 | 181, 200, 191 |
+| Replaying a row | 165, 183, 178 | 117, 134, 123 |
+| Flushing a point | 81, 89, 87 | 79, 85, 83 |
+
+The one profile of the whole day on twelve nodes showed 1.14 cores for loading, and so no gain. In that build the JVM did not inline reads and writes of words in arrays, which took 0.67 cores in all. On 150 nodes, where it did, loading fell from 0.66 to 0.49.
 
 **Rare wide values are patches.** One float of full precision widened its block's column to nine bytes a value. Now such values lie before the column, and its lowest distances name them, so a reader makes no search.
 Rows of 300 small integers, with 2% of such floats, took 2.2 bytes a point in 0.8.0, then 9.0, and now 1.5.
@@ -37,10 +45,15 @@ The price is that a cold list of labels opens up to eight files more.
 
 **A probe for a new series looks back a minute first,** then twenty, then two days. It had opened every file, and fetched the young ones whole, to find a point three seconds old.
 
-**A young file that the cache has pushed out comes in ranges.** Once the last hour's files outgrew `--cache`, each miss of a page fetched megabytes, which pushed out what the next panel needed.
-A node that flushed 0.6 MB/s fetched 20 to 30. CACHE
-
 **Smaller ones.** A stored table's shared labels are looked up once, and only a label's first use is hashed for the summary. A file's keys are compared in one walk, not two. Merges that wait for flushes no longer have their files counted at each checkpoint, which took an eighth of a loop with 4,000 regions.
+
+## What still grows
+
+Neither build's cost stayed flat. Once the last hour's files outgrow `--cache`, each miss of a page fetches a whole young file, which pushes out what the next panel needs. From minute 12, a node that flushed 0.6 MB/s fetched 15 to 30.
+The old build's disk and fetch threads rose from 30 to 200 millicores by minute 28, and the new one's to 125 by minute 17, where the runs were ended. Resident memory was still rising toward the heap's limit in both. **No run lasted an hour.**
+
+One remedy was built (LOSER): a file that the cache has pushed out comes in ranges. With a quarter of the cache, in the sixth minute of one run each, two nodes fetched 0.87 GB in 3,819 requests, against 2.24 GB in 1,638.
+Their disk threads took as much, and [a request costs a store as much as 1.6 MB](moves-and-the-store.md#the-roofline), so it was removed. Fewer panels that read their whole hour again would help, and so does a larger cache.
 
 ## What failed
 

@@ -54,7 +54,7 @@ Every row keeps its order in the buffer. That decides between two writes, and a 
 
 **Loading is dearer by a third,** or 0.15 cores at either size, and one noisy run showed 60%. Packing is a fifth of it. A flush gains little, since a quarter of it is coding and a fifth is keys.
 A schema takes about 200 bytes more, which shows where each has only a row or two: 50,000 such schemas took 20 MiB against 12.
-And one float of full precision widens its block's column to eight bytes. An independent test's small integers, with 2% of such floats among them, took 84 MiB against 25. That only makes flushes come sooner.
+And one float of full precision widens its block's column to eight bytes. An independent test's small integers, with 2% of such floats among them, took 84 MiB against 25. [Patches](after-the-commit.md#what-was-changed) later mended that.
 
 Blocks do not use the file's coding. A chunk of eight points would be mostly header, so a flush would have had to decode and code them again.
 

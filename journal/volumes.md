@@ -30,7 +30,7 @@ So one pending delete or one retention rule does not send a region back to its f
 
 **The filter is not stored.** A volume of Tidewire's has 5 to 60 kB, and one GET brings it as soon as it would bring a filter. The filter is made from it then, and lives in the memory cache.
 
-**Any file can be described,** not only settled ones, since a young region's recent files are much of it. They wait until they are 1 MiB and 1% of the region.
+**Any file can be described,** not only settled ones, since a young region's recent files are much of it. They wait until they are 1 MiB and 1% of the region, and [since 0.9.0](after-the-commit.md#what-was-changed) until they are not among its newest eight.
 A provisional file with over 16,000 series at under 32 bytes each is left out: it is little more than its own index.
 
 ## A volume holds nothing of its own
