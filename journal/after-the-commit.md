@@ -52,7 +52,7 @@ The price is that a cold list of labels opens up to eight files more.
 Neither build's cost stayed flat. Once the last hour's files outgrow `--cache`, each miss of a page fetches a whole young file, which pushes out what the next panel needs. From minute 12, a node that flushed 0.6 MB/s fetched 15 to 30.
 The old build's disk and fetch threads rose from 30 to 200 millicores by minute 28, and the new one's to 125 by minute 17, where the runs were ended. Resident memory was still rising toward the heap's limit in both. **No run lasted an hour.**
 
-One remedy was built (LOSER): a file that the cache has pushed out comes in ranges. With a quarter of the cache, in the sixth minute of one run each, two nodes fetched 0.87 GB in 3,819 requests, against 2.24 GB in 1,638.
+One remedy was built (39fe0502, removed by e78f2ac5): a file that the cache has pushed out comes in ranges. With a quarter of the cache, in the sixth minute of one run each, two nodes fetched 0.87 GB in 3,819 requests, against 2.24 GB in 1,638.
 Their disk threads took as much, and [a request costs a store as much as 1.6 MB](moves-and-the-store.md#the-roofline), so it was removed. Fewer panels that read their whole hour again would help, and so does a larger cache.
 
 ## What failed
