@@ -42,6 +42,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [What a sample of remote write costs a gateway](cost-of-a-sample.md)
 - [Where a write waits](where-a-write-waits.md)
 - [The slowest writes on 150 nodes](slowest-writes.md)
+- [The tail of writes, by its phases](tail-by-phases.md)
 - [What a request costs a gateway](cost-of-a-request.md)
 - [What three guards make a client wait](guards-off-the-path.md)
 - [A gateway that is quick when it opens](gateway-warm-up.md)
@@ -110,6 +111,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [A log that is short of bandwidth](starved-log.md)
 - [An overloaded log is not a faulty one](overloaded-log.md)
 - [The day that fell behind and stayed there](collapse.md)
+- [A busy machine is not a faulty one](busy-or-faulty.md)
 - [Pruning a topic's members](pruning-members.md)
 
 ## Regions
