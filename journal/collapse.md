@@ -88,6 +88,8 @@ In one more run, on a busier host, the cold start took 110 s to catch up. Then t
 
 ## What is left
 
+[A later record](busy-or-faulty.md) deals with the false verdicts, and with reads at a start.
+
 - **The day is kept up with, and not served.** With four cores gone, waits are ten times the aim, and the first 50 s refuse writes. The store takes 21 cores and the generator four, so only a cheaper day can mend that.
 - One node's regions failed over in two runs of three. Their logs were not kept, so we do not know whether it died or was only late.
 - While the log stalls, gateways ask about 3M parts in 10 s, and storage loops take 6.6 cores. On the slice half of that was the review of memory at every notice.

@@ -54,6 +54,8 @@ The larger young generation made 837 pauses in place of 2,021, but longer ones, 
 
 ## What is left
 
+See also [the phases](tail-by-phases.md), and [the false verdicts](busy-or-faulty.md).
+
 - **The aim of 100 ms was missed, even in the calm run.**
 - **Five runs were many seconds behind at the start, and four had not caught up after 100 s.** One of those lost only half a core to the host. Gateways' loops were the narrowest place: each ran for 30 to 40% of the time, and waited for a core for over half.
   In three of them a write waited 0.6 to 1.3 s for its tick, and 0.1 s for packing. No stage on the storage nodes or the log took over 40 ms in the middle.

@@ -18,6 +18,5 @@ These were found by reading, in the simulator or in a few runs, and have no scri
   In about 1 run of 400 on a slow store, none of a flood is stored for 20 s. A region that is [held by mistake](bugs/innocent_region_held_for_twenty_seconds.md), beside one that kills its leaders, can be unreadable for 20 s.
 - A region that stalls its leaders only later than 5 s after its replay is not held. A harmless one can be held if two storage nodes die often.
 - A forced recovery may keep an entry that was never committed, if every entry that replaced it is lost.
-- Long panels give way to refused writes only if most storage nodes report a delay. On a full machine the gateways' loops can be late first, and then no panel gives way. See [the check](tests-for-0.9.0.md#stored-results-and-long-reads).
-- In the simulator, on a store that takes 128 KiB a second, about one flooded failover in 50 holds reads for 18 s or stores none of the flood for 20 s. `FloodTest` shows it with [other seeds](whom-to-hold-back.md). With slow log disks, `NewTopicTest` has once seen topic 0 reported as short of replicas during a split.
+- With slow log disks, `NewTopicTest` has once seen topic 0 reported as short of replicas during a split.
 - At ec788557, seed 13 of `FAULTS_IN_OUTAGE` refused a region's writes for 6 s, just after its leader's clock leapt by a year. It was not traced, and later commits draw other faults for that seed.

@@ -25,7 +25,13 @@ The node halves the rate until the region's own has halved. So four times the ra
 An expiry lets in one more burst, a 512th of the buffer, and the request that passes it.
 
 At first an expired verdict was simply forgotten. A flood that was between two verdicts when its leader died then met the next leader unknown, and reads waited up to 18 s for the replay. `FloodTest`'s own eight cases passed. Of 128 cases with more seeds, 8 failed, against 2 with no expiry.
-A verdict that has expired now stands again at a new leader, and just the same 2 fail. In one of those a read waits 18 s after a failover, which is not yet explained.
+A verdict that has expired now stands again at a new leader, and just the same 2 fail. In one of those a read waits 18 s after a failover, which is explained below.
+
+### The checkpoint that waited behind its own files
+
+Of 128 cases on a link of 128 KiB/s, three failed, all at the second failover of a region with a follower. A trace showed that its checkpoint had stood still for a minute, while its buffers grew to 94% of the node's.
+A region with slow uploads starts none while its manifest is on its way. But after a commit the next files were started *before* the next manifest, which then queued behind 9 s of them. So a leader that lasted 12 or 20 s published next to nothing, and its uploads were lost with it.
+The two calls now come in the other order (5f2bc58c). The 32 cases of that shape then passed. The other 96 were not run again.
 
 ## `status` was guessing
 
