@@ -70,9 +70,29 @@ A wake-up is worth about 30 µs. Fewer of them save at most a tenth of these thr
 | Not built | Why not |
 | --- | --- |
 | One kind of thread for all connections | The two kinds cost nothing while one is idle. A client that only reads had a median of 4.5 to 5 ms in every variant, and would share the pooled reads' 7.5. Under overload `/ready` would queue behind parsing |
-| Our own decoder | It could save about 8 µs, or 0.09 cores. Netty's has met the ways to smuggle a request |
+| Our own decoder | It could save about 8 µs, or 0.09 cores. Netty's has met the ways to smuggle a request. [A shortcut past it](#a-shortcut-for-plain-posts) came later |
 | `io_uring` | It saves entering the kernel, and the time goes on TCP and on waking the client. Containers often forbid it, and [a request's age](age-of-a-request.md) needs epoll's sockets |
 | A URL for each connection | Behind a proxy the next request is another agent's. So the server keeps 512 of them |
+
+## A shortcut for plain posts
+
+At full size Netty's decoder took 0.15 cores, and our handlers 0.3. So a read that is exactly one plain `POST` now skips the decoder and the body's buffer (ceefdd8f).
+`PlainPosts` refuses nothing. Whatever is not just so goes to Netty, and a test compares the two on damaged, divided and nested requests.
+Headers stay bytes until they are asked for, a 204 makes none of Netty's objects, and a URL's labels are encoded once.
+
+Two gateways of one cluster, one of each build, took 3,000 requests of 25 lines a second each. These are three windows of one run, with the first changes to [parsing](cost-of-a-sample.md#a-second-round) too.
+
+| µs a request | Before | After |
+| --- | --- | --- |
+| HTTP threads | 58, 59, 70 | 54, 55, 62 |
+| Under the profiler: parsing and packing | 21 | 21 |
+| The kernel | 41 | 41 |
+| All else | 25 | 18 |
+
+**What stands in the way is the kernel.** Over half of its share is the send, which on loopback includes waking the client. A quarter is sleeping and polling, and fewer naps are paid for in waits.
+In the day's profiles on 12 nodes, all of HTTP beside parsing fell from about 1.2 cores to 0.85, with fewer wake-ups as the threads had less to do. Those are single runs, an hour apart.
+
+Two small things had shown in that profile. A limit's setting was built for each request, and the library's histograms took 0.4 µs for each of a write's six phases. Both were mended, and not measured apart.
 
 ## Reads
 

@@ -19,7 +19,7 @@ A sample of [the true day](a-true-day.md) has nine labels: 204 bytes, sent as 57
 
 ## The design
 
-- **One table.** `NumberCache` takes the hash of the labels as sent to the key's partition, length and [number](one-numbering.md), in 24 bytes. Lines use it with the hash of the key. Only the loop writes to it.
+- **One table.** `NumberCache` takes the hash of the labels as sent to the key's partition, length and [number](one-numbering.md), in 24 bytes. Lines use it with the hash of the key. [One job at a time](numbers-under-a-backlog.md) writes to it.
   It grows in 64 segments, each with sizes of its own, so they do not all move at once. It holds 5M keys and their schemas in 206 MiB, where the two tables had 233.
 - **Rows stay in their order,** unless grouping them leaves a quarter of the runs. A sample is then three words, with its value in them. The loop copies those to their parts' places request by request, and writes all nodes' frames side by side. So it reads what other cores wrote from front to back.
 - **The loop looks nothing up.** A row that lacks one number carries the other.
@@ -70,7 +70,7 @@ For lines, a float of 17 digits is now read once and not twice, and a request's 
 
 | Idea | Worth, by estimate | Why not |
 | --- | --- | --- |
-| An entry for each series, with its schema's number | 70 ns, and a row could be staged as it is parsed | Neighbouring samples of one key would no longer share a row, and such fleets would need ten times the entries. It is the next thing to try |
+| An entry for each series, with its schema's number | 70 ns, and a row could be staged as it is parsed | Neighbouring samples of one key would no longer share a row, and such fleets would need ten times the entries. [It was weighed again](#a-second-round) |
 | Keep the compressed body in place of the labels | A third of the 300 bytes that a sample allocates | Every request that touches a moving region would be decompressed again on the loop. With 960 regions that is most of them |
 
 So a gateway allocates as much for a sample as it did, and under a backlog as much of it survives.
@@ -79,3 +79,58 @@ So a gateway allocates as much for a sample as it did, and under a backlog as mu
 
 - **That a large array's length is free to read.** All 64 start at like addresses. Moving it out came with 34 ns in the parser, though the two changes of that row were not measured apart.
 - **That the look-ups were most of the cost.** They were a third. The rest is Snappy and a dozen steps of 10 to 30 ns.
+
+## A second round
+
+In the day's profile on 12 nodes a sample still took 665 ns before the loop. **The aim of 280 is missed again:** this round takes off about a fifth.
+
+- **Searches go in batches of 128.** The reads that fetch their slots have nothing between them, three slots are compared with no branch, and the tenth that go further fetch again together. Before, each of those was a miss by itself.
+- **Labels stay in the decompressed body,** which is a new array that the rows keep. If they are under half of it, they are copied out.
+- **Samples that share no row are added by columns.** A metric's name is found by six words, and a float's zeros are taken off by multiplying.
+
+`tools/bench/gateway-cost` gives one gateway its third of all the day's senders, and checks the frames. Two builds ran in one JVM and took turns every four ticks, on a machine that other work kept full.
+
+| Parser and packer, ns a point. Three seeds | 150 nodes, before | After | 12 nodes, before | After |
+| --- | --- | --- | --- | --- |
+| Shuffled samples | 620, 599, 936 | 474, 468, 679 | 518, 621, 844 | 477, 480, 600 |
+| Whole scrapes | 461, 446, 781 | 339, 335, 641 | 388, 463, 742 | 349, 334, 524 |
+| A site's lines | 115, 109, 143 | 95, 96, 110 | 98, 121, 144 | 98, 95, 104 |
+| The same with gzip | 173, 164, 240 | 153, 150, 174 | 148, 171, 211 | 157, 152, 163 |
+| Shuffled gzip lines | 104, 99, 146 | 98, 99, 141 | 89, 103, 129 | 103, 95, 107 |
+| The loops, in cores for the day | 0.33, 0.35, 0.61 | 0.31, 0.34, 0.56 | 0.19, 0.21, 0.28 | 0.18, 0.20, 0.28 |
+| In all, in cores | 1.89, 1.85, 2.93 | 1.54, 1.56, 2.33 | 1.50, 1.77, 2.40 | 1.43, 1.43, 1.82 |
+
+The first run on 12 nodes is worse for both kinds of gzip lines, which was not traced. Shuffled gzip lines gain only in the packer.
+
+| Each change against the one before, one run each | Before | After |
+| --- | --: | --: |
+| Batches, labels left in the body, names and floats: a shuffled sample | 809 | 700 |
+| Nothing between the fetching reads, and stamps read together. With the row above, 9c996d7b | 676 | 631 |
+| Columns (8e098046) | 586 | 566 |
+| A float of 17 digits is rounded from the digits that were read (f9faeff8): a line's point, parsed | 105 | 87 |
+| Shorter code for varints: the loops' cores | 0.322 | 0.324 |
+| Counting a cut's rows with no branch: the same | 0.288 | 0.291 |
+
+### What stands in the way
+
+| A sample in the day's profile on 12 nodes, before the columns | ns | Its floor |
+| --- | --: | --- |
+| Snappy, and zeroing its array | 144 | A shuffled sample has 17.7 elements, and each one's place depends on the last. A loop in C that only walks them took 75 ns, where the library took 119 |
+| Finding the sample, and hashing its labels | 48 | |
+| Searching for the key | 79 | One read of 200 MB, overlapped as well as it can be, took 16 to 24 ns, and two lines 26. Java cannot fetch without waiting |
+| Name, value and row | 125 | |
+| Schema, route and runs | 93 | |
+
+The first three are 270 ns, and no layout of rows changes them. Huge pages are on already: without them that read took 50 ns.
+A sample allocates 322 bytes where it took 267, of which 204 are the body. Zeroing those takes 10 to 18 ns, and the collector had 0.02 cores on 12 nodes.
+
+| Tried or weighed | Result |
+| --- | --- |
+| Snappy in Java with no branches, copying 32 or 64 bytes by words; by `arraycopy` | 167 and 169 ns; 249. The library took 163 |
+| The same with the Vector API | 138. It is not worth an incubator module |
+| Eight segments, one array, or a `MemorySegment`, so that no array's length is read | 34 to 36, 24 to 26 and 58 to 61 ns for two lines, against 33. The tight loop alone gives 26 |
+| An entry for each series | Not built. It would save the name and the schema, about 60 ns. But a fleet with ten metrics to a label set would need ten times the memory, which the national day already lacks |
+| The schema's number in the key's entry | Not built. The same gain, only where a label set has one metric, for a third more memory |
+| Rows staged as they are parsed, with no `RoutedRows` | Not built. Nearly every request has a new key or a moving region, so both forms would stay. Columns, which remove most of the same work, gave 3% |
+
+**Wrong guesses.** That instructions were the cost, in the loop and in adding rows: three changes that removed many gave 0 to 3%. And that the arrays' lengths made searches slow.

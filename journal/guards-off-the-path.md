@@ -32,11 +32,12 @@ The loop hands the file to a disk thread, and answers when that has reported bac
 
 A write's whole wait was a mean of 26 ms. The file's own work is 0.15 ms, and the rest is two waits for a core. In a cold start's backlog the mean was 31 ms. It takes 0.012 cores.
 
-**It was left as it is.**
+It was left as it was, until the day on 150 nodes showed a mean of 2.6 ms and a p99 of 27. There the loop is often in a tick when the disk's thread reports.
+**That thread now releases the answers** (b09d3b7e). The loop still decides that a write is stored, and does its accounts first. The job also goes on to a newer version of the file by itself, up to three times, and each write has its own 50 ms.
+The gain was not measured. `WitnessFileTest` checks what the file holds at each release, since the simulator's clients are still answered on the loop.
 
 | Option | Why not |
 | --- | --- |
-| The disk thread releases the answers | It would save the table's difference, 0.45 ms of 26. A second thread would then decide when a write is answered, on a path that the simulator's clients do not take |
 | The loop writes, or stores into a mapped file | Either can block on a hung disk, which must stop no write |
 | A mapping in `/dev/shm` at once, and the file afterwards | A container that is restarted keeps its directory and may lose that memory, so the last answers would have no witness |
 
