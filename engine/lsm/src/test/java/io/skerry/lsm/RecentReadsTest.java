@@ -50,6 +50,8 @@ final class RecentReadsTest {
           new Matcher(Matcher.Type.REGEX, "zone", "z0|z1|z3"),
           new Matcher(Matcher.Type.NOT_EQUAL, "site", "s1"),
           new Matcher(Matcher.Type.NOT_REGEX, "device", ".*7"),
+          new Matcher(Matcher.Type.REGEX, "site", "s.+"),
+          Matcher.equal("device", "d3"),
           Matcher.equal("site", "s0"));
 
   private static final class PromQl implements ScanGuard {
@@ -151,7 +153,11 @@ final class RecentReadsTest {
   }
 
   private static Map<String, String> labels(int device) {
-    return Map.of("device", "d" + device, "site", "s" + device % 3, "zone", "z" + device % 4);
+    var labels = new TreeMap<>(Map.of("device", "d" + device, "zone", "z" + device % 4));
+    if (device != 2) {
+      labels.put("site", "s" + device % 3);
+    }
+    return labels;
   }
 
   private static int zoneOf(Labels series) {
@@ -396,6 +402,22 @@ final class RecentReadsTest {
     assertThat(fixtures.diskOpens).hasValue(opens);
     assertThat(fixtures.metrics.value("skerry_storage_wide_scans_total", "outcome", "served"))
         .isEqualTo(6);
+
+    // The remnants have only the first of these.
+    Selection two = range.and(List.of(new Matcher(Matcher.Type.REGEX, "device", "d55|d4000")));
+    assertThat(Model.read(view(), two, new PromQl())).isEqualTo(model.expected(two));
+  }
+
+  @Test
+  void aGraphLooksBackIntoAFileForTheNumberUnderAString() throws IOException {
+    live.append(new BatchBuilder().point("a", labels(0), 1, 7L).build());
+    files.add(store.flush(live.freeze(), "f"));
+    live = new WriteBuffer(table, 0, new Spellings());
+    live.append(new BatchBuilder().point("a", labels(0), 5, "off").build());
+
+    var range = new Selection(List.of(Matcher.metric("a")), 0, 20, Selection.Need.ALL_POINTS);
+    assertThat(lastByZone(view().open(range.withFirstInstant(10), new PromQl()), () -> false))
+        .containsExactly("0 7.0");
   }
 
   @Test

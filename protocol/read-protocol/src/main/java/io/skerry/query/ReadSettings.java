@@ -30,6 +30,8 @@ public record ReadSettings(
   /** Enough for one point of one series. */
   private static final long GLANCE_WORK_MIN = 20;
 
+  private static final int WIDE_REGIONS_MIN = 4;
+
   public static ReadSettings defaults() {
     return new ReadSettings(256 << 20, 4, 6, 120 << 10, 1 << 22, 128 << 20, 4);
   }
@@ -47,6 +49,11 @@ public record ReadSettings(
   /** The most that a scan reads without waiting for any that is larger. */
   public long glanceWork() {
     return Math.max(GLANCE_WORK_MIN, shortScanWork() / 32);
+  }
+
+  /** Opening so many regions, which is 32, takes longer than a glance, whatever they hold. */
+  public int wideRegions() {
+    return Math.max(WIDE_REGIONS_MIN, sliceWork >> 17);
   }
 
   /** From this range of time on, which is over four hours, threads may share a region's scan. */

@@ -50,9 +50,6 @@ final class ScanAttempt {
   /** A site is in one region, and a zone seldom in more on one node. */
   private static final int URGENT_REGIONS_MAX = 2;
 
-  /** Opening so many regions takes a glance's millisecond, whatever they hold. */
-  private static final int WIDE_REGIONS_MIN = 32;
-
   final ScanJob job;
   private final ScanServices services;
   private final Listener listener;
@@ -86,7 +83,8 @@ final class ScanAttempt {
     this.job = job;
     this.listener = listener;
     boolean urgent = job.client.rank().isUrgent() && regionCount <= URGENT_REGIONS_MAX;
-    kind = urgent ? Kind.URGENT : regionCount >= WIDE_REGIONS_MIN ? Kind.WIDE : Kind.USUAL;
+    kind =
+        urgent ? Kind.URGENT : regionCount >= job.settings.wideRegions() ? Kind.WIDE : Kind.USUAL;
     for (Pinned pinned : regions) {
       snapshots.put(pinned.region(), pinned.snapshot());
     }
