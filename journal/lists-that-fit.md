@@ -52,7 +52,17 @@ At full size, one profiled run each of d01d0d58 and a9aa246d, which has the firs
 | Any other board, p99 | 1,384; 543 | 186; 191 |
 | A rule of the fleet, the slowest | 1,479; 1,224 | 302; 358 |
 
-SLICES
+Slices of 0.04 ran beside d01d0d58 with all changes (d57abdb5), two seeds for each shape. The machine had a load of over 200, so their waits say little. No answer was wrong.
+
+| Millicores for reads, before; after | Seed 11 | Seed 12 |
+| --- | --- | --- |
+| Two nodes with regions of the twelve-node shape | 113; 94 | 92; 76 |
+| Six nodes of the 150 | 174; 92 | 124; 108 |
+
+The earlier hour loaded slowly, so all but the last were profiled in the day's first minute or so. A slice of the 150 has too many small scans, since every read of a device finds it on one of its six nodes.
+
+`skerry_storage_wide_scans_total` now says why a read gets no wide scan. With seed 12, 1% of region reads fell back on six nodes and 11% on two. All were reads of a few keys that found a file without its list.
+With seed 11, counted just after the earlier hour was flushed, another 11 to 19% found a region with no buffer, and so no table. A region that takes no writes stays on the ordinary scan.
 
 ## The other changes
 
@@ -84,4 +94,5 @@ The aim of 120 ns a series is missed too. A range costs 740, of which a fifth is
 ## Checks
 
 `RecentReadsTest` compares floats with points and both with a model, a quarter of the time with a cache that holds almost nothing. `FleetReadsTest` and the twins of `Panels` take the new paths in the simulator.
-Of six planted bugs it caught four at once. A read of few keys from a remnant that lacks some, and a string at a graph's floor, each got a scripted case.
+Of six planted bugs it caught four at once. A read of few keys from a remnant that lacks some, and a string at a graph's floor, each got a scripted case, which was not run against its bug.
+A group of no labels now has a memo however few the keys are. That uncovered a crash where a lone source could not number its keys (152cbf6f), which the system tests caught.

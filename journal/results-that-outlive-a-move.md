@@ -19,7 +19,7 @@ An heir doubts those times again, and those of every row that it has applied sin
 | The times of later rows from the buffers' bounds | One late point stretches a buffer over hours. The region keeps up to 64 ranges for each frozen run. That pass over each entry's times now runs with no reader too. It was 0.10 of 13.8 cores on the full day, where readers had it running anyway |
 | From node to node during a move | It does nothing for a failover |
 
-None of these was built.
+None of these was built then. The last [came later](lists-that-fit.md#the-other-changes), beside the stored object.
 
 **A purge** always brings a new checkpoint, which makes the object garbage. It also waits for a put that is under way. A selector can name a customer in a region that the delete never reaches, so a panel is stored by the SHA-256 of its shape.
 

@@ -37,6 +37,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Reads of one metric as PromQL makes them, over buffers with many blocks and the files before
@@ -340,6 +341,35 @@ final class RecentReadsTest {
     assertThat(found).hasSize(devices).containsOnlyOnce("0 5.0");
     assertThat(wideReads).isOne();
     assertThat(guard.keys).as("the files' keys are not selected again").isLessThan(5L * devices);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void seriesThatHaveOnlyRevisionsFallIntoTheirGroup(int devices) {
+    var batch = new BatchBuilder();
+    for (int device = 0; device < devices; device++) {
+      batch.row(Schema.of("a"), RevisionMarks.after(Keys.encode(labels(device)), 1), 3, 5L);
+    }
+    live.append(batch.build());
+    var oneGroup =
+        new Grouper() {
+          @Override
+          public List<byte[]> labelNames() {
+            return List.of();
+          }
+
+          @Override
+          public int groupOf(SeriesKey key) {
+            return 0;
+          }
+        };
+
+    var latest = new Selection(List.of(Matcher.metric("a")), 0, 9, Selection.Need.LATEST_NUMBER);
+    List<String> found = new ArrayList<>();
+    for (SeriesCursor series = view().open(latest, new PromQl()); series.next(); ) {
+      addLast(series, oneGroup, found);
+    }
+    assertThat(found).hasSize(devices).containsOnly("0 5.0");
   }
 
   @Test
