@@ -211,3 +211,11 @@ Since the fourth, the day has become [untidy](a-true-day.md), the read and write
 2. What sets the waits through a fault, when each heir has a large node's backlog?
 3. Do writes and rules outlast ten minutes without the store at this rate, and writes a machine that is lost in them?
 4. Where does the time go, and what gives first when the load is raised?
+
+## The sixth run
+
+The fifth showed three failures that need the whole load, since a slice's replays and files are too small. After their fixes:
+
+1. Does a storage node that returns take its regions back without holding writes?
+2. Do a zone's heirs replay sooner?
+3. Do rules outlast an outage of the store that begins while regions move?
