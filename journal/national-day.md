@@ -219,3 +219,7 @@ The fifth showed three failures that need the whole load, since a slice's replay
 1. Does a storage node that returns take its regions back without holding writes?
 2. Do a zone's heirs replay sooner?
 3. Do rules outlast an outage of the store that begins while regions move?
+
+### Pages were loaded on the loop
+
+Does an heir replay sooner if other threads load its pages? That needs an heir with a large node's load and idle cores beside its loop. Two slices of three storage nodes answer it, each with one heir of either build.

@@ -23,7 +23,7 @@ public final class PageLoads {
     return running < RUNNING_MAX
         && pageBytes >= services.memory().pageBytes() / 2
         && pageBytes <= services.memory().pageBytes() * 2
-        && services.memory().mayHearLate();
+        && services.memory().hasPlentyOfRoom();
   }
 
   void start(Buffer buffer, Runnable onDone) {

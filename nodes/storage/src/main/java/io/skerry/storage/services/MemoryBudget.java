@@ -315,12 +315,16 @@ public final class MemoryBudget {
 
   /** Whether commits may go unheard of for a while, which hides how much memory they will take. */
   public boolean mayHearLate() {
-    return used() < slowLevel() && inFlightBytes < Math.min(limit / 32, MAX_UNHEARD_BYTES);
+    return hasPlentyOfRoom() && inFlightBytes < Math.min(limit / 32, MAX_UNHEARD_BYTES);
+  }
+
+  public boolean hasPlentyOfRoom() {
+    return used() < slowLevel();
   }
 
   /** Whether a flush may wait a moment, for the gateways that number their keys to hear of it. */
   public boolean mayFlushAtLeisure() {
-    return used() < slowLevel();
+    return hasPlentyOfRoom();
   }
 
   /** How much of the log one read asks for. */
