@@ -81,7 +81,9 @@ public final class AotCache {
         return List.of(
             "-XX:AOTCache=" + file,
             "-XX:+UnlockDiagnosticVMOptions",
-            "-XX:ArchiveRelocationMode=0");
+            "-XX:ArchiveRelocationMode=0",
+            // The cache's machine code is for the processor that made it, which is not checked.
+            "-XX:-AOTAdapterCaching");
       }
     }
     return List.of();

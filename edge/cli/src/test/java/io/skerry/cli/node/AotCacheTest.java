@@ -25,6 +25,7 @@ class AotCacheTest {
     String option = new AotCache(jar).options(Role.LOG).getFirst();
     Path cache = Path.of(option.substring("-XX:AOTCache=".length()));
     assertThat(cache).hasContent("old");
+    assertThat(new AotCache(jar).options(Role.LOG)).contains("-XX:-AOTAdapterCaching");
     assertThat(new AotCache(jar).options(Role.GATEWAY)).isEmpty();
 
     Path changed = which.equals("the cache") ? cache : home.resolve(which);
