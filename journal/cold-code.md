@@ -2,7 +2,7 @@
 
 ## The problem
 
-On 150 nodes the storage loops took 5.2 cores in a profile, and 1.8 on 12 nodes for the same rows. [Earlier work](cold-loops.md) had blamed their 145 wake-ups a second. The aim was to halve them. **They fell by a tenth to a fifth.**
+On 150 nodes the storage loops took 5.2 cores in a profile, and 1.8 on 12 nodes for the same rows. [Earlier work](cold-loops.md) had blamed their 145 wake-ups a second. The aim was to halve them. **They fell by about a tenth.**
 
 | Cores at the full shape, with the profiler's overhead | |
 | --- | --: |
@@ -38,7 +38,8 @@ A sixth of a core went on making lambdas, by calls into the JVM, even in optimiz
 | --- | --- | --- | --- |
 | The trap limit alone | 3.88, and 1.31 of C2 | 3.89, and 0.99 | Kept |
 | With lambdas inlined, the codec on bare arrays, and rows' times noted in runs | 3.97 | 3.56 | Kept |
-| The same with [no resend at a fence](fences-in-batches.md), in two more runs | 3.86, 5.55 | 3.67, 5.00 | Kept |
+| The same with [no resend at a fence](fences-in-batches.md), in three more runs. The last two were overloaded | 3.86, 5.55, 6.48 | 3.67, 5.00, 5.85 | Kept |
+| `Tier2InvokeNotifyFreqLog=7`, in those two | C2 1.61, 2.52 | C2 1.87, 2.07 | Not shown |
 | Over twice the inlining | 3.89, 3.56; C2 0.99, 1.02 | 3.38, 3.57; C2 1.74, 1.46 | No gain in all |
 | Training without inlining (2e1ff6e8) | 3.67 | 3.34 | Removed: see below |
 | `Tier2ProfileDelayFactor=2000` | 2.88; C2 1.04 | 3.06; C2 1.04 | No gain |
@@ -60,6 +61,7 @@ A warm-up ended once the compilers had finished less than 50 ms of work in a sec
 A method that waits for the optimizing compiler is not given to the first one, so it is interpreted meanwhile, and under load that compiler has a third of the cores at a low priority.
 
 In one run two of 16 nodes joined so. Their group's loops took four times as much as the others, and every shuffled write was 43 s late. A warm-up now lasts until the compiler's thread sleeps, or for three minutes.
+With that thread starved from second 3 to 18, the old warm-up ended after 10 s and the new one after 29, in one run each.
 
 ## Spelled keys
 

@@ -25,3 +25,4 @@ If each of those writers is fenced, or has its entries stored, the client takes 
 In the next run of the full shape, 5% of cuts ended with a storage node's reply, and on 12 nodes under 1%. That build had other changes, and a tenth of the balancer's moves.
 
 `FenceTest` has a fence beside a neighbour, a fence whose answer is lost, and a gap beside a fence.
+The simulator caught the planted bug `batch-goes-on-despite-gap` at seed 131, as a cluster that made no progress.
