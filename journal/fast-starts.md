@@ -65,6 +65,9 @@ Damage is not safe either. With `-XX:+VerifySharedSpaces` the JVM passed over a 
 So the JVM is never left to judge. A cache's name has a checksum of the JVM's version, of every jar and of the cache itself, and a node is given only a file whose name is right.
 The commands in `cluster.json` name no cache, since they may be run after a rebuild. A node that is started again from one is therefore cold.
 
+**Nor does it look at the processor.** A cache holds some 660 adapters between compiled and interpreted code, as machine code. With caches from a machine with AVX-512, four of six log nodes on machines without it died of `SIGILL` in an adapter, about 40 s after their start.
+Nodes now run with `-XX:-AOTAdapterCaching`. On the same machines, with the same caches, none then died in five minutes of load. What it costs a start was not measured.
+
 With ZGC, without compressed references or without compact headers, the JVM logs an error and runs without the cache. Heaps of 24 MiB and `--small` use it.
 
 ## When to train

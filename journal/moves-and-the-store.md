@@ -33,7 +33,7 @@ So a request costs as much as 1.6 MB. A flushed file has 1.4 MB and a merged one
 Scans that want the same file share its fetch. Otherwise a board's nine panels would take nine of a node's places for one request. A node has about 16 MiB of whole files on their way,
 so after a failover the queue is on the node, where rules get 15 turns in 16, and not in the store. A dashboard's files count double. Work that is done stays in the cache even if its reader has given up, so an overload ends.
 
-The target waits a second at most, while the old leader goes on serving. It does not wait if a call to the store has failed, flushes are waiting for it, or an earlier move's fetch still hangs.
+The target waited a second at most, and not at all for a store in trouble. [That failed rules in an outage](national-day.md#a-move-took-a-region-from-its-files), so it now waits or declines.
 A cache that cannot be written, or is under 16 times the file, gets ranges as before: each page would otherwise fetch the whole file again.
 
 ## On one machine

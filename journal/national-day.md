@@ -212,6 +212,83 @@ Since the fourth, the day has become [untidy](a-true-day.md), the read and write
 3. Do writes and rules outlast ten minutes without the store at this rate, and writes a machine that is lost in them?
 4. Where does the time go, and what gives first when the load is raised?
 
+### With default gateways it never became calm
+
+0d135e12 first ran for four minutes with the default `--gateway-buffer`. Each gateway meets all 40M label sets, and its numbers stopped at 470 MB. So most keys went spelled: 38 bytes a point to storage nodes, where 6 were logged.
+Gateways took 13 cores and storage loops 7.8, and writes' median stayed at 1 s. With 2 GiB the numbers took 1.4 GB, a point 11 bytes, gateways 7.2 cores and the loops 3.3. The two runs had other machines.
+
+All that follows is one run of 34 minutes with that setting. [The manual](../docs/benchmarks.md#on-separate-machines) has the layout. The caches of 3 GiB were a mistake: they were full from the seventh minute.
+
+### Where the time goes
+
+The limit is [Tidewire's](where-the-time-goes.md#the-limit), at the same prices for this day's work. The measured cores are of seconds 210 to 360.
+
+| Work in a second | Limit, cores | Measured |
+| --- | --: | --: |
+| Gateways: 4M samples, 6M points of lines, 21,800 requests, and the ticks | 1.6 | 6.6 |
+| The log's three synced copies, as its journals' threads take now | 0.4 | 2.2 |
+| Storage nodes' ticks, and 10M points into a buffer and a file | 0.4 | 4.8 |
+| 880 reads, which scan 21 times Tidewire's series | 2.2 | 27.3 |
+| The store's client, collectors and compilers | | 2.4 |
+| **In all** | **4.6** | **43.3** |
+
+That is nine times the limit. Ten of the scans' cores matched files' keys to their region's table, over and over, and 3.7 read pages from the disk's cache.
+
+| A machine's cores, from `machine-meter` | Has | Its node computes | Tunnels and the kernel | Waits for the disk | Its host takes | Idle | Its busiest loop runs; waits for a core | MB/s in; out |
+| --- | --: | --: | --: | --: | --: | --: | --- | --- |
+| Gateway | 5 | 1.22 | 0.86 | 0 | 0.21 | 2.7 | 0.28; 0.07 | 58; 19 |
+| Log | 2 | 0.24 | 0.37 | 0.03 | 0.06 | 1.3 | 0.22; 0.12 | 24; 20 |
+| Storage | 5 | 2.82 | 0.24 | 0 | 0.15 | 1.8 | 0.35; 0.08 | 23; 14 |
+
+So the write path mostly waits, for its tick and for the last node. Reads wait for a place among the long scans, which get half of a node's cores.
+
+| Phase | Half | 90% | The last | Why the last were last |
+| --- | --: | --: | --: | --- |
+| A cut's parts are acknowledged, ms: typical | 20 | 22 | 29 | In 58% a log leader's receipt, in 37% a storage node's reply, in 5% a move |
+| The slowest 1% | 33 | 52 | 95 | An echo's p99 is 20 ms, and a write crosses seven links |
+| A zone's or a device's read, by nodes, ms: typical | 8 | 18 | 35 | One node's queue of scans. No node was last in over 15% |
+| The slowest 1% | 173 | 947 | 3,545 | |
+| A read of the fleet, s: typical | 2.5 | 4.3 | 6.8 | In 72% a region had moved, and its scan queued again from the back |
+| A storage machine is killed: heirs have replayed, s | 3 | 5 | 5 | |
+| One falls silent | 4 | 5 | 40 | That heir had just returned, and [owed 91 replays](#a-node-that-owes-many-replays) |
+| A zone is lost: regions are claimed, s | 2.0 | 2.5 | 2.9 | Verdicts and elections took 1.0 |
+| Its heirs have replayed | 20 | 33 | 33 | It had the most, 60 regions. Two of eight nodes got none |
+| The store returns: nodes have uploaded their backlog, s | 96 | 102 | 108 | It was even: 0.8 to 1.0 GB on all but the restarted node |
+
+A write spent a typical 13 ms on the tick and 21 on receipts, and under 1 on all else in its gateway. Senders saw 45 to 60 ms, and 85 to 130 at the p99.
+Over the whole span the p99 was 276 to 358 ms, since one generator lost half of its cores to its host for ten seconds.
+
+### The answers
+
+1. **Gathered log leaders hold up.** Three of nine nodes led. Each sent about 55 MB/s, with its loop a quarter busy, and losing one held writes for 0.4 to 0.6 s.
+2. **The heirs' loops set the waits.** Until it has replayed, a leader gets every key spelled, and logs 35 to 55 MB/s in place of 6. Its loop was 80% busy with that and the replay.
+3. **Writes outlasted the outage,** and the loss of a storage machine in it: none was refused, and the longest took 1.7 s. Nine met a broken connection, probably one that had been idle since the zone's loss. A log disk filled by 24 MB/s. **Rules did not:** 14,383 failed in the first five minutes.
+4. **Storage loops give first.** More of Tidewire's day was added on top. At 14M points/s writes' typical p99 was 0.4 s. At 18M, with 48M new series, the loops were 60 to 90% busy, gateways' numbers were full again, and writes waited 2 to 20 s. None was refused, and they were normal 20 s after the load fell.
+
+The store was at its limit from the zone's loss on, at 400 GETs and 400 MB a second: each move fetched about the whole region again. With reads overloaded from the start, this run says little about rules through faults.
+The cold start, with 160M new series at once, was 50 s behind and refused 13,500 writes. It had caught up after 120 s.
+A restarted gateway has no numbers. Its loop was 75% busy for 25 s, and the two that restarted refused 1,449 writes.
+
+### A node that owes many replays
+
+A node that returns is light, so it is given every move, and much of the next failover. A move's target claimed after 6 s even if it was not level, and then got that region's keys spelled, which took its loop from the other replays.
+One node so came to owe 91 replays, and held writes for 2 to 4 s for 20 s. In the run with default gateways another owed 60 to 86 for a minute and a half.
+
+| Option | Verdict |
+| --- | --- |
+| **A target claims unfinished only while it owes no other replay** | Chosen, a2b8f4a1. The old leader serves meanwhile |
+| **Leaders replay before moves and followers, the shortest first** | Chosen with it. All used to take equal turns, and so all stayed spelled until the end |
+| Limit the moves to one node | Not built. Thousands of tiny regions need many at once |
+| A replay weighs two regions in the choice of an heir | Built and dropped. A zone that returned then got back only 74% of its regions in `HomeZonesTest`, which asks for 85 |
+
+We first blamed the choice of heirs for the second node. The controller's log showed that its regions had all come by moves.
+
+### A move took a region from its files
+
+A target waited a second for its newest files, fetched 16 MiB at most, and did not wait for a store in trouble. With ten moves a second, some region is always in that state as an outage begins, and moves went on through it. Every rule of the fleet then needed the store.
+A target now fetches up to 128 MiB, since a merged file has 30 MB, and declines if the store is silent (868f6d20). If the store is only slow, it still claims after 6 s and fetches the rest afterwards.
+The price is that a move now fetches a recent merged file whole. That was not measured by itself.
+
 ## The sixth run
 
 The fifth showed three failures that need the whole load, since a slice's replays and files are too small. After their fixes:
@@ -220,6 +297,22 @@ The fifth showed three failures that need the whole load, since a slice's replay
 2. Do a zone's heirs replay sooner?
 3. Do rules outlast an outage of the store that begins while regions move?
 
+868f6d20 ran for 20 minutes, with six log nodes, three machines of MinIO and caches of 12 GiB. It had other work in it too. All of 960,000 answers, and a sample of 596M points, were right.
+**It gives no calm figures.** The hosts took half the cores of three storage machines and of a log leader's. Those storage nodes were set aside again and again, and the cold start's backlog lasted for eight minutes.
+
+| | Fifth run | Sixth |
+| --- | --- | --- |
+| A storage node returns empty: the most replays that it owed; the longest write | 91; 4.0 s | 2; 0.7 s |
+| A zone is lost: heirs have replayed after | 12 to 33 s | 9 to over 45 s |
+| Its longest write, by remote write | 8.0 s | 8.4 s |
+| Rules that were not answered without the store | 14,383 in 5 minutes | 70 in 6.5, all with 503 |
+| Writes that a restarted gateway refused | 27; 1,422 | 0 |
+
+So the first and third fixes hold, though the fifth run's node also met a failover as it returned. **The order of replays did not shorten a zone's,** and one node of eight again got no region, and another few. We guess that they counted as in trouble with the store.
+Reads of the fleet still queued for 30 s, and storage nodes took 34 to 41 cores once the store was there.
+
 ### Pages were loaded on the loop
+
+A profile of an heir showed why: 45% of a core on its loop went on replayed pages. Other threads were meant to load them, but only while under 2 MiB were on their way to the log, and a failover has 10 to 50. That condition is gone (465c8344).
 
 Does an heir replay sooner if other threads load its pages? That needs an heir with a large node's load and idle cores beside its loop. Two slices of three storage nodes answer it, each with one heir of either build.
