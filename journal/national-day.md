@@ -316,3 +316,15 @@ Reads of the fleet still queued for 30 s, and storage nodes took 34 to 41 cores 
 A profile of an heir showed why: 45% of a core on its loop went on replayed pages. Other threads were meant to load them, but only while under 2 MiB were on their way to the log, and a failover has 10 to 50. That condition is gone (465c8344).
 
 Does an heir replay sooner if other threads load its pages? That needs an heir with a large node's load and idle cores beside its loop. Two slices of three storage nodes answer it, each with one heir of either build.
+
+Each slice ran a quarter of the day on 878a3fa3, and its third node was killed twice. Figures are seconds from the kill until the heir had replayed, with its regions in brackets.
+
+| | Slice A | Again | Slice B | Again |
+| --- | --- | --- | --- | --- |
+| On the loop | Over 22 (44) | Over 22 (52) | 16 (38) | 18 (41) |
+| On other threads | 8 (36) | 6 (27) | 9 (40) | 9 (38) |
+
+The new build's heirs replayed up to 70 or 84 MB/s, and the old one's 36 to 58. In slice A the old heir's host also took a core of five, so B is the fair pair. Both slices' checks passed.
+Before the kills the two took 17.1 cores for 5M points/s, on older processors than the other runs.
+
+**Rules still miss their 5 s after such a loss.** In the first 3 s an heir replays next to nothing, since claims, manifests and tables come first, and each region's pages are then read one at a time. The whole day has not been run with this change.
