@@ -51,6 +51,9 @@ With the hold ignored, 2 of its 6 seeds fail, which are those whose export is ra
 
 The import could not refuse the second case: when the first piece comes, nothing says that another will.
 
+A third was older than the hold (`restored_range_doubles_pairs_scrape`). A day that is restored from raw points, between days that are buckets, had 1,441 scrapes of 1,440. The sample that hid the extra one lay outside the range.
+A refusal would have left no way to undo such a delete. So a restore first reads what the backup shows near each bound, and leaves out a hidden sample that is nearer to a point outside than to one inside (`CutScrapes`). A rollup would drop it too.
+
 ### Measured
 
 `tools/bench/copy-rollups.py 1000 90` copies hourly buckets between two clusters on the same three cores, and compares six functions for each meter. A build shared those cores, so the times are upper bounds. They include the command's start.

@@ -409,3 +409,26 @@ It demands that a merge has run. The buffer in columns holds about 1.6 times the
 
 Their filler aimed to leave 15/8 of a reserve free. It could no longer get there, since a log node now holds 9/16 of one for its restart. The filler now takes that much less, so the free room is as it was.
 A node that restarts gives that room up, which may let writes in. The `crowded` scenarios that kill a log node have not been run since.
+
+## Holds on rollups, and their copies
+
+Someone who did not write 9c7575b0 read the tests that it changed.
+
+| Test | Verdict |
+| --- | --- |
+| `RevisionsModelTest` | Stricter. It keeps every check, and adds a restore in three requests |
+| `rollup_during_restore_misses_pairs_correction` | As strict. It fails on d01d0d58, from before the hold. It now goes on after 90 s without a rollup, so a very slow machine could pass it in vain |
+| `rollup_during_restore_misses_revision` | The same. It holds on d01d0d58, which has the first fix, and fails on a build whose nodes ignore the hold |
+| `FlattenedRollupsTest` | Stricter. The exact export's 422 gave way to a compared copy. No test now has that 422 below level 6, which was seen by hand |
+| `copy_flattens_rollups` | Stricter, since a refused export no longer passes. It had stopped checking the import's exit code, and checks it again |
+| `BucketTextsTest` | Stricter. The former cases run as `rollups=last` does, and the refusal is new |
+| `BillingPageTest` | Stricter where it runs. Outside CI it is now skipped whole without DuckDB |
+| `BackupScanTest` | The removed case was of the folding, which is gone. `RevisionsModelTest` compares a backup's revisions with its model |
+
+These held on real processes, once each, against a separate calculation:
+
+- Hourly sums, counts, maxima and last values of 15 days, with pairs, revisions, deletes and a renamed series, imported under another partition label. One import met a changed rule, a split, a move, and a killed controller, storage node and gateway. Another was killed, refused when repeated, and right after a delete.
+- `restore --match` of buckets into 0.8.0, in mid-upgrade, at level 5 and at level 6.
+- The billing page's bills, peak hours and prices, for three meters that read every 15 minutes. Also `--max-age` across a restart, and the demo's lookback.
+
+[Three cases were wrong](flattened-rollups.md#what-an-independent-test-found).

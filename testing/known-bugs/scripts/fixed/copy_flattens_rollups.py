@@ -45,5 +45,5 @@ def is_right(done, after):
     return after == before if done[0] == 0 else not CONTROL and after == [] and '--rollups last' in done[1]
 
 
-verdict(not (imported == before and is_right(restore, restored)),
+verdict(not (done[0] == 0 and imported == before and is_right(restore, restored)),
         f"the day's energy and peak voltage are {before}; the import {done} left {imported}, and the restore {restore} left {restored}")

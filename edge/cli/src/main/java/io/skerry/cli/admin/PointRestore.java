@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 
 /** Writes a backup's points into a running cluster, through its import endpoint. */
 final class PointRestore implements Closeable {
@@ -102,12 +103,23 @@ final class PointRestore implements Closeable {
           "the backup's HA pairs poll more rarely than this cluster expects, and would count twice; run 'skerry replica-label --interval %ds' first"
               .formatted(Math.ceilDiv(intervalMillis, 1000)));
     }
+    boolean mayCutScrapes =
+        selections.getFirst().use() == Selection.Use.RESTORE
+            && !ReplicaFilters.of(scan.backup().settings()).label().isEmpty();
     long series =
         scan.run(
             selections,
             receiver.get(Retention.SETTING).visible(),
             new CopyThreads(),
-            () -> new Batches(importer, ReplicaFilters.of(receiver).label(), range));
+            () ->
+                new Batches(
+                    importer,
+                    ReplicaFilters.of(receiver).label(),
+                    range,
+                    new CutScrapes(
+                        range,
+                        TimeUnit.MILLISECONDS.toNanos(intervalMillis),
+                        mayCutScrapes ? selections : List.of())));
     importer.finish();
     return series;
   }
@@ -128,17 +140,28 @@ final class PointRestore implements Closeable {
     private final Importer importer;
     private final ExactLines lines;
     private final RestoredRange range;
+    private final CutScrapes cuts;
 
-    Batches(Importer importer, String receiversLabel, RestoredRange range) {
+    Batches(Importer importer, String receiversLabel, RestoredRange range, CutScrapes cuts) {
       this.range = range;
-
+      this.cuts = cuts;
       lines = new ExactLines(true, receiversLabel);
       this.importer = importer;
     }
 
     @Override
+    public List<Selection> toSee() {
+      return cuts.nearBounds();
+    }
+
+    @Override
+    public void see(SeriesKey key, Points part) {
+      cuts.see(key, part);
+    }
+
+    @Override
     public void add(SeriesKey key, Points part) throws IOException {
-      addLine(key, RollupTexts.ofStored(key, range.of(key, part)));
+      addLine(key, RollupTexts.ofStored(key, cuts.of(key, range.of(key, part))));
     }
 
     @Override

@@ -38,7 +38,7 @@ final class RestoredRange {
     Points kept = new Points();
     for (int at = 0; at < part.size(); at++) {
       long nanos = part.timestamps()[at];
-      if (!reaches(key, nanos, 0)) {
+      if (!has(key, nanos)) {
         continue;
       }
       if (part.kinds()[at] == Points.STRING && nanos < textsFromNanos) {
@@ -52,6 +52,18 @@ final class RestoredRange {
 
   long textsLeftOut() {
     return textsLeftOut.sum();
+  }
+
+  Selection asked() {
+    return asked;
+  }
+
+  boolean isRolledUp(SeriesKey key, long nanos) {
+    return rolledUp.resolutionAt(key, nanos) > 0;
+  }
+
+  boolean has(SeriesKey key, long nanos) {
+    return reaches(key, nanos, 0);
   }
 
   boolean has(SeriesKey key, Bucket bucket) {

@@ -61,6 +61,14 @@ public final class BackupScan {
     void addBuckets(SeriesKey key, List<Bucket> buckets) throws IOException;
 
     void finish() throws IOException;
+
+    /** What it must {@link #see} before it is given anything. */
+    default List<Selection> toSee() {
+      return List.of();
+    }
+
+    /** Takes points as a query shows them, with a pair joined. */
+    default void see(SeriesKey key, Points part) {}
   }
 
   private static final int PART_POINTS = 4096;
@@ -158,10 +166,24 @@ public final class BackupScan {
     forEachRegion(
         workforce,
         (stored, view) -> {
-          Sink sink = spelling(view, selections, stored.spellings(), sinks.get());
-          series.addAndGet(scan(view, selections, receiver, sink));
+          Sink sink = sinks.get();
+          show(view, sink);
+          Sink spelled = spelling(view, selections, stored.spellings(), sink);
+          series.addAndGet(scan(view, selections, receiver, spelled));
         });
     return series.get();
+  }
+
+  private static void show(SeriesSnapshot view, Sink sink) {
+    for (Selection selection : sink.toSee()) {
+      try (SeriesCursor cursor = view.open(selection, IN_PARTS)) {
+        while (cursor.next()) {
+          do {
+            sink.see(cursor.key(), cursor.points());
+          } while (cursor.nextPart());
+        }
+      }
+    }
   }
 
   /**
