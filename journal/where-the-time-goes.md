@@ -58,3 +58,22 @@ The profiler that ran beside it adds about a seventh, and makes compilers work a
 - **The start is the hard case.** With no core stolen, writes on 150 nodes began 2 s behind, and 758 panels were refused in the first 45 s.
 
 So each part must be given less to do, and above all the storage loops, the scans and the gateways' parsers.
+
+## By phases, halfway through the second round
+
+a9aa246d ran each shape once, for 80 s and then 35 measured, with the profiler on. The host took 2.4 and 2.6 cores, against 1.6 and 0.6 in the runs above. The day took 11.2 cores on 12 nodes and 14.7 on 150, which is nine and six times the limit.
+Each cell has the typical time and that of the slowest 1%, in ms, from [the gateways' histograms](tail-by-phases.md).
+
+| Phase | Nodes | Half had finished | 90% | The last | Why the last were last |
+| --- | --: | --- | --- | --- | --- |
+| A cut's parts are acknowledged | 12 | 14; 45 | 14; 70 | 15; 146 | One node stood still, most likely for page faults inside a collection. A move was last in 6% |
+| | 150 | 34; 90 | 38; 99 | 45; 144 | A log leader's receipt in 83%, a move in 12%, a node's reply in 5%. No storage node was last in over 2% |
+| A zone's or a device's read | 12 | 4; 49 | 8; 86 | 10; 137 | More work on that node, or its wait for a core. None was last in over 11% |
+| | 150 | 8; 68 | 14; 141 | 21; 211 | The same, and a moved region in 2% |
+| A read of the fleet | 12 | 161; 760 | 225; 920 | 243; 976 | One node in 98% |
+| | 150 | 325; 986 | 565; 2,320 | 679; 2,452 | 150 scans take turns on ten cores. A moved region was last in 12% |
+
+Before its cut, a write waited a typical 13 and 18 ms for the tick, and under 1 ms for all else. Senders saw 39 and 72 ms, and 175 and 169 at the p99, where the limit is 22.
+
+**The two shapes have different troubles.** On 12 nodes the tail is long, and belongs to one node at a time. On 150 nodes even the first half is slow, since all loops wake together and queue for cores: they ran for 4.6 cores and waited for 12.8.
+The start on 150 nodes was worse than before. Writes were up to 10 s behind for 25 s, and 774 were refused. That build had [a training that was taken back](cold-code.md).
