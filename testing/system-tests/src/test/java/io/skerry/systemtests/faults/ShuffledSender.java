@@ -37,6 +37,7 @@ final class ShuffledSender {
 
   private final int id;
   private final int devices;
+  private final boolean revises;
   private final Random random;
   private final Map<Series, Map<Long, Double>> stored = new HashMap<>();
 
@@ -46,7 +47,8 @@ final class ShuffledSender {
   private @Nullable OddPosts connection;
   private long millis = 1_750_000_000_000L;
 
-  ShuffledSender(int id, int devices, long seed) {
+  ShuffledSender(int id, int devices, boolean revises, long seed) {
+    this.revises = revises;
     this.id = id;
     this.devices = devices;
     random = new Random(seed * 100 + id);
@@ -60,7 +62,7 @@ final class ShuffledSender {
             ? correctable.stream().map(old -> new Sample(old.series, old.millis, value())).toList()
             : draw(paired ? 2 : random.nextInt(2));
     String query = "?precision=ms&extra_label=zone=" + samples.getFirst().series.zone;
-    query += corrects && random.nextBoolean() ? "&revision=1" : "";
+    query += corrects && revises && random.nextBoolean() ? "&revision=1" : "";
     boolean atOnce = true;
     for (String replica : paired ? List.of("a", "b") : List.of("")) {
       atOnce &=

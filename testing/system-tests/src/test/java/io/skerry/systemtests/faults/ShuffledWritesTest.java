@@ -19,7 +19,6 @@ import java.util.Random;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,14 +40,12 @@ class ShuffledWritesTest {
   @TempDir Path dir;
   private final long seed = Long.getLong("skerry.seed", 1);
   private final Random random = new Random(seed);
-  private final List<ShuffledSender> senders =
-      IntStream.range(0, 3)
-          .mapToObj(id -> new ShuffledSender(id, Scale.pick(6000, 12_000), seed))
-          .toList();
+  private final List<ShuffledSender> senders = new ArrayList<>();
 
   @Test
   void everyPointOutlastsFaultsAndARestore() throws Exception {
     Installed.require("minio", "curl");
+    addSenders(/* revise= */ true);
     try (Minio minio = Minio.start(dir);
         var cluster =
             LocalCluster.startWith(
@@ -88,6 +85,7 @@ class ShuffledWritesTest {
 
   @Test
   void everyPointOutlastsFaultsAmidAnUpgrade() throws Exception {
+    addSenders(/* revise= */ false);
     try (var cluster = LocalCluster.startWith(PreviousRelease.launcher(), dir, SHAPE)) {
       List<NodeProcess> nodes = new ArrayList<>(cluster.nodes());
       Collections.shuffle(nodes, random);
@@ -105,10 +103,16 @@ class ShuffledWritesTest {
     }
   }
 
+  private void addSenders(boolean revise) {
+    for (int id = 0; id < 3; id++) {
+      senders.add(new ShuffledSender(id, Scale.pick(6000, 12_000), revise, seed));
+    }
+  }
+
   private List<Fault> faults(LocalCluster cluster) {
     List<Fault> faults = new ArrayList<>();
     for (int round = 0; round < Scale.pick(1, 2); round++) {
-      faults.addAll(Collections.nCopies(3, () -> move(cluster)));
+      faults.addAll(Collections.nCopies(Scale.pick(3, 6), () -> move(cluster)));
       faults.add(() -> admin(cluster, "/admin/regions/" + anyRegion(cluster) + "/split"));
       faults.add(() -> admin(cluster, "/admin/flush"));
       faults.add(() -> delete(cluster));
@@ -149,17 +153,8 @@ class ShuffledWritesTest {
     }
     cluster.awaitHealthy();
     for (ShuffledSender sender : senders) {
-      long n = sender.check(cluster);
-      System.out.println("POINTS " + n + " requests " + requests);
-      assertThat(n).isPositive();
+      assertThat(sender.check(cluster)).isPositive();
     }
-    System.out.println("PROBLEMS " + cluster.client().get("/admin/problems"));
-    for (NodeProcess node : cluster.nodes())
-      node.scrape()
-          .text()
-          .lines()
-          .filter(l -> l.matches("skerry.*(table|number|spelled).*"))
-          .forEach(l -> System.out.println("METRIC " + node.id() + " " + l));
   }
 
   private static void awaitRequests(AtomicLong requests, List<Future<Boolean>> sending)
