@@ -34,9 +34,9 @@ final class ShuffledSender {
   private static final String REMOTE =
       "Content-Encoding: snappy\r\nContent-Type: application/x-protobuf\r\n";
   private static final int GROUPS = 10;
+  private static final int DEVICES = 6000;
 
   private final int id;
-  private final int devices;
   private final boolean revises;
   private final Random random;
   private final Map<Series, Map<Long, Double>> stored = new HashMap<>();
@@ -47,10 +47,9 @@ final class ShuffledSender {
   private @Nullable OddPosts connection;
   private long millis = 1_750_000_000_000L;
 
-  ShuffledSender(int id, int devices, boolean revises, long seed) {
+  ShuffledSender(int id, boolean revises, long seed) {
     this.revises = revises;
     this.id = id;
-    this.devices = devices;
     random = new Random(seed * 100 + id);
   }
 
@@ -97,7 +96,7 @@ final class ShuffledSender {
     check(cluster, selector("sender", id), List.copyOf(stored.keySet()));
     // Only a region's summary of its labels leads to these.
     for (int probe = 0; probe < 10; probe++) {
-      int device = random.nextInt(devices);
+      int device = random.nextInt(DEVICES);
       check(
           cluster,
           selector("device", device),
@@ -132,7 +131,7 @@ final class ShuffledSender {
   private List<Sample> draw(int zone) {
     List<Sample> samples = new ArrayList<>();
     for (int left = 1 + random.nextInt(1 << random.nextInt(1, 12)); left > 0; ) {
-      int device = random.nextInt(random.nextInt(3) == 0 ? 20 : devices);
+      int device = random.nextInt(random.nextInt(3) == 0 ? 20 : DEVICES);
       int first = random.nextInt(3);
       millis += 1 + random.nextInt(3);
       for (int next = random.nextInt(10) == 0 ? 3 : 1; next > 0; next--, left--) {

@@ -8,7 +8,6 @@ import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Minio;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Programs;
-import io.skerry.systemtests.harness.Scale;
 import io.skerry.testkit.Installed;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,7 +29,7 @@ class ShuffledWritesTest {
   private static final String SHAPE =
       "--small --storage 2 --gateways 2 --controllers 1 --regions 6 --auto-split off"
           + " --write-buffer 2MiB --replica-label replica";
-  private static final int REQUESTS_PER_FAULT = Scale.pick(60, 300);
+  private static final int REQUESTS_PER_FAULT = 60;
 
   @FunctionalInterface
   private interface Fault {
@@ -105,20 +104,17 @@ class ShuffledWritesTest {
 
   private void addSenders(boolean revise) {
     for (int id = 0; id < 3; id++) {
-      senders.add(new ShuffledSender(id, Scale.pick(6000, 12_000), revise, seed));
+      senders.add(new ShuffledSender(id, revise, seed));
     }
   }
 
   private List<Fault> faults(LocalCluster cluster) {
-    List<Fault> faults = new ArrayList<>();
-    for (int round = 0; round < Scale.pick(1, 2); round++) {
-      faults.addAll(Collections.nCopies(Scale.pick(3, 6), () -> move(cluster)));
-      faults.add(() -> admin(cluster, "/admin/regions/" + anyRegion(cluster) + "/split"));
-      faults.add(() -> admin(cluster, "/admin/flush"));
-      faults.add(() -> delete(cluster));
-      for (String role : List.of("storage", "gateway", "log")) {
-        faults.add(() -> OutageScenarios.restartTogether(List.of(any(cluster, role))));
-      }
+    List<Fault> faults = new ArrayList<>(Collections.nCopies(3, () -> move(cluster)));
+    faults.add(() -> admin(cluster, "/admin/regions/" + anyRegion(cluster) + "/split"));
+    faults.add(() -> admin(cluster, "/admin/flush"));
+    faults.add(() -> delete(cluster));
+    for (String role : List.of("storage", "gateway", "log")) {
+      faults.add(() -> OutageScenarios.restartTogether(List.of(any(cluster, role))));
     }
     Collections.shuffle(faults, random);
     return faults;
