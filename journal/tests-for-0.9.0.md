@@ -432,3 +432,31 @@ These held on real processes, once each, against a separate calculation:
 - The billing page's bills, peak hours and prices, for three meters that read every 15 minutes. Also `--max-age` across a restart, and the demo's lookback.
 
 [Three cases were wrong](flattened-rollups.md#what-an-independent-test-found).
+
+## The write path's shortcuts
+
+The diffs were read: remote write in columns, numbers off the loop, plain POSTs, long decimals, the codec, fences in batches, patches in the buffer, stored tables and their rationing. **No lost, misfiled or altered point was found.**
+
+| Tried | Result |
+| --- | --- |
+| `ShuffledWritesTest`: shuffled samples and lines with pairs, corrections, revisions and rare wide values, in nine framings, through moves, a split, deletes, a purge, kills, a frozen store and a restore | Seeds 1, 2 and 4 were right bit for bit, with 280,000 to 500,000 points. Tables restarted up to 38 times a node |
+| The same from 0.8.0, with a gateway, a storage node and a log node upgraded, and then through the finalize | Seeds 1 to 3 were right, with up to 1.1M points |
+| That test with a key's hash blind to the URL's labels, and with one patch not applied | Each failed at the first check |
+| 80 odd or ambiguous requests, each whole, in three packets, pipelined and followed, on real gateways of both releases | The same statuses, closes and stored points in all 320 |
+| 6M decimals near ties, near multiples of 2^64 and with runs of zeros and nines | All as `Double.parseDouble` has them. `putDouble` gave 0.8.0's bytes for each |
+| 19,400 random values of 674 of 0.8.0's records, through both codecs | The same bytes. The exception was `Compaction`, which is never coded, in one or two draws that were not followed up |
+| 388,000 truncations of those, and as many flipped bits | Every truncation failed alike. The new codec refused 0.2% of the flips that the old one took: those looked at had a varint over its size. Four flips gave other values |
+| 51 variants of a file of lines, to both releases | The same answers and points, but for one untimed line's clock |
+| 60 new seeds of the simulator, with 598 fences | Passed |
+
+Not crossed with these: rollups, and the paced reviews of a node with over 400 regions, which were only read. The last write wins, so `ShuffledWritesTest` sees a repeat only if it undoes a correction or a delete.
+
+| Changed test, judged by reading | Verdict |
+| --- | --- |
+| `NumberCacheTest` | As strict. It searches in batches, and still changes a slot under a reader |
+| `NumberedTextsTest` | Stricter: it loads overlapping ranges, finds each text again and checks the labels |
+| `PackingTest` | As strict. It waits 50 ms for numbers to be written, and a new case does not wait |
+| `FileFuzzTest` | As strict: a constructor's argument |
+| `BucketTextsTest` | Stricter, with a new refusal |
+| `EvolutionTest`, `KnownLabelsTest`, `WriteBufferTest`, `VolumesTest`, `GatewayNodeTest`, `FenceTest`, `ReplayTest`, `TableTest` | Only new cases |
+| Three planted bugs | The same faults in the new lines. All patches still apply |
