@@ -442,7 +442,7 @@ The diffs were read: remote write in columns, numbers off the loop, plain POSTs,
 | `ShuffledWritesTest`: shuffled samples and lines with pairs, corrections, revisions and rare wide values, in nine framings, through moves, a split, deletes, a purge, kills, a frozen store and a restore | Seeds 1, 2 and 4 were right bit for bit, with 280,000 to 500,000 points. Tables restarted up to 38 times a node |
 | The same from 0.8.0, with a gateway, a storage node and a log node upgraded, and then through the finalize | Seeds 1 to 3 were right, with up to 1.1M points |
 | That test with a key's hash blind to the URL's labels, and with one patch not applied | Each failed at the first check |
-| 80 odd or ambiguous requests, each whole, in three packets, pipelined and followed, on real gateways of both releases | The same statuses, closes and stored points in all 320 |
+| 80 odd or ambiguous requests, each whole, in three packets, pipelined and followed, on real gateways of both releases, with TLS and without | The same statuses, closes and stored points in all 320 |
 | 6M decimals near ties, near multiples of 2^64 and with runs of zeros and nines | All as `Double.parseDouble` has them. `putDouble` gave 0.8.0's bytes for each |
 | 19,400 random values of 674 of 0.8.0's records, through both codecs | The same bytes. The exception was `Compaction`, which is never coded, in one or two draws that were not followed up |
 | 388,000 truncations of those, and as many flipped bits | Every truncation failed alike. The new codec refused 0.2% of the flips that the old one took: those looked at had a varint over its size. Four flips gave other values |
