@@ -2,6 +2,7 @@ package io.skerry.systemtests;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.skerry.bench.store.ClusterFile;
@@ -47,11 +48,19 @@ class CommandLineTest {
     return outcome.out();
   }
 
-  /** Returns the exit code. */
-  private int failsInOneLine(String arguments, String cause) throws Exception {
+  /**
+   * Returns the exit code.
+   *
+   * @param progress lines that the command prints for as long as the cluster has not answered
+   */
+  private int failsInOneLine(String arguments, String cause, String... progress) throws Exception {
     Outcome outcome = skerry(arguments);
     assertThat(outcome.code()).as(arguments).isNotZero();
-    assertThat(outcome.err()).as(arguments).startsWith("skerry: ").hasLineCount(1).contains(cause);
+    assertThat(outcome.err().lines().filter(line -> !List.of(progress).contains(line)))
+        .as(arguments)
+        .singleElement(STRING)
+        .startsWith("skerry: ")
+        .contains(cause);
     return outcome.code();
   }
 
@@ -110,7 +119,7 @@ class CommandLineTest {
       succeeds("move 1 s1" + url);
       assertThat(succeeds("move 1 --to s2" + url)).contains("s2 leads region 1");
       assertThat(succeeds("move 1" + url)).contains("s1 leads region 1");
-      failsInOneLine("move 1 s9" + url, "s9");
+      failsInOneLine("move 1 s9" + url, "s9", "moving region 1 to s9");
       assertThat(succeeds("drain s2" + url)).contains("s2 is drained");
       assertThat(succeeds("status" + url)).containsPattern("s2 +storage +drained");
       JsonNode status = JsonMapper.shared().readTree(succeeds("status --json" + url));

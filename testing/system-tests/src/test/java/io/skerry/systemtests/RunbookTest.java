@@ -131,6 +131,7 @@ class RunbookTest {
               "a v=4")) {
         assertThat(cluster.write(line + " 1500").statusCode()).isEqualTo(204);
       }
+      cluster.awaitHealthy();
       cluster.killAll();
       copyLogs(cluster, "", ".latest");
       copyLogs(cluster, ".old", "");
@@ -199,10 +200,17 @@ class RunbookTest {
     return name.find() ? name.group() : "";
   }
 
+  /**
+   * The store's record of members goes with the disks, as if no log node had ever been slow enough
+   * to be demoted. Such a change would give the older disks away.
+   */
   private static void copyLogs(LocalCluster cluster, String from, String to) throws Exception {
-    for (NodeProcess node : cluster.nodes("log")) {
-      Programs.run("rm", "-rf", node.dir() + to);
-      Programs.run("cp", "-a", node.dir() + from, node.dir() + to);
+    for (String name : List.of("l1", "l2", "l3", "store/log/members")) {
+      Path live = cluster.dataDir().resolve(name);
+      Path copy = cluster.dataDir().resolve(live.getFileName());
+      String target = to.isEmpty() ? live.toString() : copy + to;
+      Programs.run("rm", "-rf", target);
+      Programs.run("cp", "-a", from.isEmpty() ? live.toString() : copy + from, target);
     }
   }
 
