@@ -8,6 +8,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Digests;
 import io.skerry.rows.Keys;
+import io.skerry.rows.NumberedTexts;
 import io.skerry.rows.Schema;
 import io.skerry.rows.Spellings;
 import io.skerry.series.Floats;
@@ -22,10 +23,16 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
+import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.Lapses;
+import io.skerry.series.retention.Policy;
+import io.skerry.series.retention.Selector;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -46,6 +53,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RecentReadsTest {
   private static final long MILLI = 1_000_000;
   private static final List<String> METRICS = List.of("a", "b", "c");
+  private static final Selection ALL =
+      new Selection(List.of(Matcher.metric("a")), 0, 9, Selection.Need.ALL_POINTS);
   private static final List<Matcher> MATCHERS =
       List.of(
           new Matcher(Matcher.Type.REGEX, "zone", "z0|z1|z3"),
@@ -131,6 +140,74 @@ final class RecentReadsTest {
     assertThat(wideReads).isGreaterThanOrEqualTo(isAwkward ? 0 : reads / 2);
   }
 
+  /**
+   * Most devices report in every round, so readers need few of an older file's series, and each
+   * reader others. Some send a long backlog in any order. Tables start again.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5})
+  void readersThatNeedDifferentSeriesOfAFileShareItsLists(long seed) throws IOException {
+    Random random = new Random(seed * 0x9e3779b97f4a7c15L);
+    if (seed % 2 == 1) {
+      store = fixtures.start(LsmSettings.defaults().withMemoryCacheBytes(128 << 10));
+    }
+    Model model = new Model();
+    List<Moment> moments = new ArrayList<>();
+    for (int step = 1; step <= 24; step++) {
+      live.append(round(random, step, model));
+      moments.add(new Moment(view(), model.copy(), 100L * step + 50));
+      for (int read = 0; read < 3; read++) {
+        check(random.nextInt(4) > 0 ? moments.getLast() : pick(random, moments), random);
+      }
+      if (random.nextInt(3) == 0) {
+        files.add(store.flush(live.freeze(), "f" + step).withTable(table.id()));
+        table = random.nextInt(4) == 0 ? new SeriesTable(step + 1, new Digests(step)) : table;
+        live = new WriteBuffer(table, 0, new Spellings());
+      }
+    }
+    assertThat(wideReads).isGreaterThanOrEqualTo(reads / 3);
+  }
+
+  private static Slice round(Random random, int step, Model model) {
+    var batch = new BatchBuilder();
+    List<Integer> devices = new ArrayList<>(IntStream.range(0, 200 + 2 * step).boxed().toList());
+    Collections.shuffle(devices, random);
+    int silentOneIn = pick(random, List.of(5, 5, 50));
+    for (int device : devices) {
+      int backlog = random.nextInt(300) == 0 ? 600 : 0;
+      boolean isSilent = step > 1 && random.nextInt(silentOneIn) == 0;
+      for (int row = isSilent ? 1 : 0; row <= backlog; row++) {
+        long nanos = MILLI * (100L * step - (row == 0 ? 0 : random.nextInt(1000)));
+        Object[] values = METRICS.stream().map(_ -> rareValue(random)).toArray();
+        put(batch, model, labels(device), METRICS, nanos, values);
+      }
+    }
+    return batch.build();
+  }
+
+  private static Object rareValue(Random random) {
+    return switch (random.nextInt(100)) {
+      case 0 -> BigInteger.ONE.shiftLeft(63).add(BigInteger.valueOf(random.nextInt(9999)));
+      case 1 -> Double.NaN;
+      default -> value(random, false);
+    };
+  }
+
+  private static void put(
+      BatchBuilder batch,
+      Model model,
+      Map<String, String> labels,
+      List<String> metrics,
+      long nanos,
+      Object... values) {
+    batch.row(Schema.of("", metrics), Keys.encode(labels), nanos, values);
+    Labels.Builder series = Labels.builder();
+    labels.forEach(series::set);
+    for (int field = 0; field < values.length; field++) {
+      model.put(series.set(Labels.METRIC_NAME, metrics.get(field)).build(), nanos, values[field]);
+    }
+  }
+
   private static Slice batch(
       Random random, int devices, long millis, boolean awkward, Model model) {
     var batch = new BatchBuilder();
@@ -143,19 +220,14 @@ final class RecentReadsTest {
       long nanos = MILLI * (millis - random.nextInt(lag) / 5 * 5L + (device == 4 ? 300 : 0));
       nanos += device == 5 ? random.nextInt(2) : 0;
       Object[] values = metrics.stream().map(_ -> value(random, awkward)).toArray();
-      batch.row(Schema.of("", metrics), Keys.encode(labels(device)), nanos, values);
-      Labels.Builder series = Labels.builder();
-      labels(device).forEach(series::set);
-      for (int field = 0; field < values.length; field++) {
-        model.put(series.set(Labels.METRIC_NAME, metrics.get(field)).build(), nanos, values[field]);
-      }
+      put(batch, model, labels(device), metrics, nanos, values);
     }
     return batch.build();
   }
 
   private static Map<String, String> labels(int device) {
     var labels = new TreeMap<>(Map.of("device", "d" + device, "zone", "z" + device % 4));
-    if (device != 2) {
+    if (device != 2 && (device < 120 || device % 4 > 0)) {
       labels.put("site", "s" + device % 3);
     }
     return labels;
@@ -436,6 +508,110 @@ final class RecentReadsTest {
     // The remnants have only the first of these.
     Selection two = range.and(List.of(new Matcher(Matcher.Type.REGEX, "device", "d55|d4000")));
     assertThat(Model.read(view(), two, new PromQl())).isEqualTo(model.expected(two));
+  }
+
+  @Test
+  void aKeyOfAnotherTablesFileIsNotTakenForOneWithItsHash() throws IOException {
+    // A table takes a text that it is sure to have for any with the same hash.
+    var texts = new NumberedTexts(new Digests(0));
+    int device = 0;
+    int twin;
+    while ((twin = texts.findPresent(Keys.encode(labels(device)))) < 0) {
+      texts.intern(Keys.encode(labels(device++)));
+    }
+    Model model = new Model();
+    write(model, labels(device), 1);
+    flush();
+    table = new SeriesTable(2, new Digests(0));
+    live = new WriteBuffer(table, 0, new Spellings());
+    write(model, labels(twin), 2);
+
+    assertShows(model, view(), ALL);
+  }
+
+  @Test
+  void aTableThatHasStartedAgainUsesNoOutlineOfTheOldOne() throws IOException {
+    Model model = new Model();
+    write(model, labels(0), 1);
+    flush();
+    write(model, labels(1), 2);
+    assertShows(model, view(), ALL);
+    flush();
+
+    table = new SeriesTable(2, new Digests(0));
+    live = new WriteBuffer(table, 0, new Spellings());
+    write(model, labels(1), 3);
+    write(model, labels(0), 0);
+    assertShows(model, view(), ALL);
+  }
+
+  @Test
+  void aMatcherThatEveryKeyHasPassedIsTriedOnTheNextOnes() {
+    Model model = new Model();
+    Selection some = ALL.and(List.of(new Matcher(Matcher.Type.NOT_REGEX, "zone", "new|")));
+    for (int device = 0; device < 100; device++) {
+      write(model, labels(device), 1);
+    }
+    for (var next : List.of(labels(100), Map.of("site", "s0"), Map.of("zone", "new"))) {
+      write(model, next, 2);
+      assertShows(model, view(), some);
+    }
+  }
+
+  @Test
+  void aGraphThatBeginsAtAnyPointOfALongSeriesHasThatPoint() throws IOException {
+    writeRounds(0, 1000);
+    flush();
+    writeRounds(1000, 1001);
+    var range = new Selection(List.of(Matcher.metric("a")), 0, 1000, Selection.Need.ALL_POINTS);
+    for (long instant = 0; instant <= 1000; instant++) {
+      assertThat(Model.read(view(), range.withFirstInstant(instant), new PromQl()).values())
+          .hasSize(2)
+          .extracting(NavigableMap::firstKey)
+          .containsOnly(instant);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a rule", "a lapse", "a split"})
+  void aFilesSeriesIsHiddenBy(String cause) throws IOException {
+    Model model = new Model();
+    write(new Model(), labels(0), 1);
+    write(model, labels(1), 1);
+    flush();
+    write(model, labels(1), 2);
+
+    var policies =
+        List.of(Policy.KEEP_ALL.withRule(Selector.of(List.of(Matcher.equal("zone", "z0"))), 1));
+    var lapses = new Lapses(List.of(new Lapses.Lapse(1, policies, 1000)));
+    var erasures =
+        new Erasures(
+            cause.equals("a rule") ? new Cutoffs(policies, 1000) : Cutoffs.NONE,
+            new TombstoneIndex(Tombstones.NONE),
+            cause.equals("a split") ? _ -> key -> zoneOf(key.toLabels()) == 0 : Ownership.WHOLE,
+            cause.equals("a lapse") ? new LapseIndex(lapses) : LapseIndex.NONE);
+    assertShows(
+        model,
+        store.view(files, List.of(live.snapshot()), Long.MIN_VALUE, erasures, () -> {}),
+        ALL);
+  }
+
+  private void write(Model model, Map<String, String> labels, long nanos) {
+    var batch = new BatchBuilder();
+    put(batch, model, labels, List.of("a"), nanos, nanos);
+    live.append(batch.build());
+  }
+
+  private void flush() throws IOException {
+    files.add(store.flush(live.freeze(), "f" + files.size()).withTable(table.id()));
+    live = new WriteBuffer(table, 0, new Spellings());
+  }
+
+  private static void assertShows(Model model, SeriesSnapshot view, Selection selection) {
+    var expected = model.expected(selection);
+    var latest = Model.read(view, selection.withNeed(Selection.Need.LATEST_NUMBER), new PromQl());
+    assertThat(needed(latest, Long.MAX_VALUE)).isEqualTo(needed(expected, Long.MAX_VALUE));
+    assertThat(Model.read(view, selection, new PromQl())).isEqualTo(expected);
   }
 
   @Test

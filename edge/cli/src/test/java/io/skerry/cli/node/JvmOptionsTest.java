@@ -31,7 +31,10 @@ class JvmOptionsTest {
     assertThat(flags(storage, Machine.SHARED))
         .contains("-XX:InitialHeapSize=" + (128 << 20), "-XX:ParallelGCThreads=2")
         .contains("-XX:InitiatingHeapOccupancyPercent=" + 70 * 76 / 128)
+        .contains("-XX:G1HeapWastePercent=" + 5 * 76 / 128)
         .doesNotContain("-XX:+AlwaysPreTouch");
+    assertThat(new JvmOptions().forNode(storage, Machine.SHARED))
+        .anyMatch(option -> option.startsWith("-Dskerry.pagesAhead="));
     assertThat(flags(new GatewayOptions(), Machine.CROWDED))
         .contains("-XX:InitialHeapSize=" + (128 << 20), "-XX:ParallelGCThreads=4");
   }

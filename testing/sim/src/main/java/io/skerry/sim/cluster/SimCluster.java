@@ -117,6 +117,14 @@ public final class SimCluster {
     storageSettings = storageSettings.withLsm(storageSettings.lsm().withDiskCacheBytes(bytes));
   }
 
+  /**
+   * The storage nodes that start from now on read as real ones do. Otherwise threads share a scan
+   * of any range over a second, and so take its series one by one.
+   */
+  void readAtFullSize() {
+    storageSettings = storageSettings.withReads(ReadSettings.defaults());
+  }
+
   /** For the storage nodes that start from now on, the first day never ends. */
   void settleNothing() {
     setDay(Duration.ofDays(70 * 365));

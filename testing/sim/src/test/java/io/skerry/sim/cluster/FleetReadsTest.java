@@ -56,7 +56,7 @@ final class FleetReadsTest {
   private long counter;
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 4));
+    return LongStream.range(0, Long.getLong("seeds", 8));
   }
 
   @ParameterizedTest
@@ -64,7 +64,16 @@ final class FleetReadsTest {
   void everyReadAgreesWithTheModel(long seed) {
     random = new Random(seed);
     hasMarks = seed % 2 == 1;
-    test = new PairedCluster(seed, 1, cluster -> cluster.setDay(Duration.ofDays(1)));
+    test =
+        new PairedCluster(
+            seed,
+            1,
+            cluster -> {
+              cluster.setDay(Duration.ofDays(1));
+              if (seed / 4 % 2 == 1) {
+                cluster.readAtFullSize();
+              }
+            });
     for (int step = 0; step < 45; step++) {
       writeARound();
       switch (random.nextInt(24)) {

@@ -120,6 +120,20 @@ final class StoredResultsTest {
     assertThat(resultKeys()).isEmpty();
   }
 
+  /** A leader of 0.8.0 would not know the request. */
+  @Test
+  void aMoveHandsOverNoneBeforeTheFinalize() {
+    int before = Feature.STORED_RESULTS.level() - 1;
+    start(1, Duration.ofDays(1), world -> world.hosts().forEach(h -> h.setFormatLevel(before)));
+    ask(FLEET, true);
+    List<String> right = ask(FLEET, true);
+
+    cause(Event.MOVE);
+    test.operator.awaitSettled(PairedCluster.PATIENCE);
+    assertThat(ask(FLEET, true)).isEqualTo(right);
+    assertThat(kept("inherited")).isZero();
+  }
+
   @Test
   void anHeirDoubtsWhatHasExpiredSinceTheyWereStored() {
     start(1, Duration.ofMinutes(1));
