@@ -175,7 +175,10 @@ final class AwkwardFleetTest {
       case 2 -> "off";
       case 3, 4, 5, 6 -> Row.ABSENT;
       case 7, 8, 9 -> BigInteger.valueOf(++counter);
-      default -> random.nextBoolean() ? (Object) (++counter) : (Object) (++counter + 0.5);
+      default -> {
+        counter++;
+        yield random.nextBoolean() ? (Object) counter : (Object) (counter + 0.5);
+      }
     };
   }
 
