@@ -88,19 +88,35 @@ final class LivenessTest {
   }
 
   @Test
-  void aStarvedGatewaySpeaksForItsMachineAndNoOther() {
-    var gateway = new NodeInfo(Role.GATEWAY, "g1", new Address("m0", 7100), "");
-    List<NodeInfo> heard = Stream.concat(nodes.stream(), Stream.of(gateway)).toList();
+  void oneStarvedMachineAmongIdleOnesIsNotExcused() {
+    run(10, nodes);
+    nodes.subList(0, 3).forEach(node -> liveness.setStarved(node, true));
+    run(40, nodes.subList(1, 9));
+
+    assertThat(nodes).noneMatch(node -> liveness.lackedCpu(node.id()));
+    assertThat(liveness.alive("s0")).isFalse();
+  }
+
+  @Test
+  void starvedGatewaysOnMostMachinesOfStorageNodesSpeakForTheirsAndNoOther() {
+    List<NodeInfo> gateways = List.of(node(Role.GATEWAY, "m0"), node(Role.GATEWAY, "m1"));
+    Stream<NodeInfo> logs = IntStream.range(3, 12).mapToObj(i -> node(Role.LOG, "m" + i));
+    List<NodeInfo> heard =
+        Stream.of(nodes.stream(), gateways.stream(), logs).flatMap(some -> some).toList();
     run(10, heard);
-    liveness.setStarved(gateway, true);
-    liveness.setStarved(nodes.get(3), true);
-    run(40, heard.stream().filter(node -> !List.of("s0", "s3").contains(node.id())).toList());
+    gateways.forEach(gateway -> liveness.setStarved(gateway, true));
+    liveness.setStarved(nodes.get(6), true);
+    run(40, heard.stream().filter(node -> !List.of("s0", "s6").contains(node.id())).toList());
 
     assertThat(liveness.shortOfCpu()).isFalse();
     assertThat(nodes.stream().map(NodeInfo::id).filter(liveness::lackedCpu))
-        .containsExactly("s0", "s1", "s2");
+        .containsExactly("s0", "s1", "s2", "s3", "s4", "s5");
     assertThat(nodes.stream().map(NodeInfo::id).filter(id -> !liveness.alive(id)))
-        .containsExactly("s3");
+        .containsExactly("s6");
+  }
+
+  private static NodeInfo node(Role role, String machine) {
+    return new NodeInfo(role, role.label() + "-" + machine, new Address(machine, 7100), "");
   }
 
   private void run(int count, String... heardMachines) {

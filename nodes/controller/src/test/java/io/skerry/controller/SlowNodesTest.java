@@ -162,6 +162,32 @@ final class SlowNodesTest {
   }
 
   @Test
+  void aNodeThatStuttersOrFreezesBesideBusyMachinesIsNotExcused() {
+    start(6);
+    starving = true;
+    List.of("s3", "s4", "s5", "s6").forEach(id -> starve(cluster.world.host(id)));
+    cluster.run(3_000);
+
+    delayed.add("s1");
+    stutter(cluster.world.host("s1"));
+    cluster.await("s1 to be empty", 10_000, () -> cluster.ledBy("s1").isEmpty());
+    cluster.world.host("s2").pause();
+    cluster.await("s2 to be empty", 2_000, () -> cluster.ledBy("s2").isEmpty());
+  }
+
+  @Test
+  void oneMachineThatLacksCpuAmongIdleOnesIsSetAside() {
+    start(6);
+    starving = true;
+    starve(cluster.world.host("s1"));
+    cluster.run(3_000);
+
+    delayed.add("s1");
+    cluster.world.network().delay("s1", TimingMessage.Pong.class, DELAY);
+    cluster.await("s1 to be empty", 5_000, () -> cluster.ledBy("s1").isEmpty());
+  }
+
+  @Test
   void theHeirsOfASlowNodeAreNotSetAsideForReplayingItsRegions() {
     start(6);
     cluster.storage.values().forEach(node -> node.replaysSlowly = true);

@@ -29,6 +29,7 @@ class WitnessFileTest {
   private final WitnessFile file = host.start(this::start);
   private final List<Long> released = new ArrayList<>();
   private long writtenIndex;
+  private Runnable duringWrite = () -> {};
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2, 20, 45})
@@ -74,6 +75,61 @@ class WitnessFileTest {
     }
   }
 
+  @Test
+  void aDiskThatIsFullSlowOrWellByTurnsLosesNoTaskAndCatchesUp() {
+    world.runFor(Duration.ofSeconds(1));
+    for (long next = 1; next <= 2000; next++) {
+      if (world.chance(0.05)) {
+        host.disk().setCapacity(world.chance(0.5) ? 0 : 1 << 20);
+        host.disk().setWriteCost(Duration.ofMillis(world.pick(List.of(0, 30, 49, 70, 300))));
+      }
+      long index = next;
+      host.post(
+          () -> {
+            long beganNanos = world.nowNanos();
+            // Only a file that grows needs room.
+            file.witness(List.of(new CommitPoint((int) index / 4, 1, index)));
+            file.whenWrittenOnAnyThread(
+                () -> {
+                  assertThat(world.nowNanos() - beganNanos).isLessThan(4 * PATIENCE_NANOS);
+                  released.add(index);
+                });
+          });
+      world.runFor(Duration.ofNanos(world.random().nextLong(1L << world.random().nextInt(1, 27))));
+    }
+    host.disk().setCapacity(1 << 20);
+    host.disk().setWriteCost(Duration.ofMillis(10));
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(released.stream().sorted())
+        .isEqualTo(LongStream.rangeClosed(1, 2000).boxed().toList());
+
+    host.post(
+        () -> {
+          file.witness(List.of(new CommitPoint(0, 1, 5000)));
+          file.whenWrittenOnAnyThread(() -> released.add(writtenIndex));
+        });
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(released).hasSize(2001).endsWith(5000L);
+  }
+
+  /** The simulator runs a job in one step, so the loop's part is played from inside the write. */
+  @Test
+  void aTaskThatComesDuringAWriteWaitsForTheNext() {
+    world.runFor(Duration.ofSeconds(1));
+    duringWrite =
+        () -> {
+          long index = writtenIndex + 1;
+          if (index <= 10) {
+            file.witness(List.of(new CommitPoint(0, 1, index)));
+            file.whenWrittenOnAnyThread(() -> released.add(writtenIndex));
+          }
+        };
+    host.post(duringWrite);
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(released).isEqualTo(LongStream.rangeClosed(1, 10).boxed().toList());
+  }
+
   /** With a disk that notes what was last written. */
   private WitnessFile start(NodeContext given) {
     Disk disk =
@@ -102,6 +158,7 @@ class WitnessFileTest {
       var format = StoredFormat.of("skerry-witness", 1, WitnessFile.Content.class);
       writtenIndex =
           format.decode(new ByteReader(Slice.of(bytes)).readSized()).commits().getFirst().index();
+      duringWrite.run();
     }
     return result;
   }

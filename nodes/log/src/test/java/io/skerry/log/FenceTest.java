@@ -3,6 +3,7 @@ package io.skerry.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.logclient.Log;
+import io.skerry.logclient.LogClient;
 import io.skerry.logclient.LogMessage;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork;
@@ -118,6 +119,19 @@ class FenceTest {
 
     assertThat(lease.fenced).isTrue();
     assertThat(successor.takeOver(1).committed).isEqualTo(5);
+  }
+
+  @Test
+  void whatIsStoredBesideAFenceIsWitnessed() {
+    Client.Lease neighbour = fenceBesideNeighbour();
+    long before = witnessedIndex();
+    appendToBoth(neighbour);
+
+    assertThat(witnessedIndex()).isGreaterThan(before);
+  }
+
+  private long witnessedIndex() {
+    return ((LogClient) old.log).lastCommit(0).orElseThrow().index();
   }
 
   /** Returns a second lease of the old owner's. Each has three entries, the last in a batch. */

@@ -13,6 +13,7 @@ import io.skerry.control.wire.RegionOrder;
 import io.skerry.control.wire.Session;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.ManifestKey;
+import io.skerry.storage.region.Leader;
 import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.SimNetwork;
 import java.time.Duration;
@@ -246,6 +247,29 @@ class MassFailoverTest {
   private void delayManifests(int seconds) {
     rig.world.store().delayGets(MassFailoverTest::isManifest, Duration.ofSeconds(seconds));
     rig.host("s2").disk().setCapacity(0);
+  }
+
+  @Test
+  void aFailoverThatWaitsForTheStoreHoldsUpNoMove() {
+    rig.write(0, 1, 0);
+    rig.world.store().failPuts(_ -> true);
+    rig.write(1, 160, 100);
+    String stuck = rig.log.state(0).checkpoint().key();
+    rig.world.store().failGets(stuck::equals);
+    failOver(0);
+    rig.await("the claim", () -> replaysAsLeader(0));
+    rig.world.network().delay("l1", LogMessage.Entries.class, Duration.ofMillis(900));
+
+    rig.order("s2", rig.takeOver(1));
+
+    rig.await("a claim before the move is level", () -> replaysAsLeader(1));
+  }
+
+  private boolean replaysAsLeader(int id) {
+    return rig.node("s2").regions().all().stream()
+        .anyMatch(
+            region ->
+                region.id() == id && region.role() instanceof Leader leader && leader.replaying());
   }
 
   private static boolean isManifest(String key) {

@@ -2,6 +2,8 @@ package io.skerry.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.bytes.Slice;
+import io.skerry.control.wire.RegionOrder;
 import io.skerry.lsm.FileInfo;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.storage.region.Role;
@@ -113,6 +115,53 @@ class WarmMoveTest {
     rig.world.store().failGets(this::isFile);
 
     assertThat(millisToMove(0)).isLessThan(200);
+  }
+
+  @Test
+  void norDoFilesThatItHasLostOrCutShort() {
+    rig.world.store().delete(newestFile(0));
+    rig.world.store().put(newestFile(1), Slice.of(new byte[3]));
+
+    assertThat(millisToMove(0)).isLessThan(200);
+    assertThat(millisToMove(1)).isLessThan(200);
+  }
+
+  @Test
+  void aMoveThatWasDeclinedSucceedsOnceTheStoreIsBack() {
+    rig.world.store().failGets(key -> (storeAway |= isFile(key)));
+    assertStays();
+
+    rig.world.store().failGets(_ -> false);
+
+    assertThat(millisToMove(0)).isLessThan(200);
+    assertThat(rig.host("s2").metrics().sum("skerry_file_fetches_total"))
+        .isGreaterThanOrEqualTo(RECENT_FILES);
+  }
+
+  @Test
+  void aStoreThatIsOnlySlowDoesNotStopADrain() {
+    rig.world.store().delayGets(this::isFile, Duration.ofSeconds(7));
+    assertStays();
+
+    assertThat(millisToMove(0)).isLessThan(6_000);
+  }
+
+  @Test
+  void aFollowerThatHasItsFilesWaitsForNoFetchOfAnotherRegion() {
+    rig.order("s2", new RegionOrder.Follow(0));
+    rig.runMillis(1_000);
+    rig.world.store().delayGets(this::isFile, Duration.ofHours(1));
+    rig.order("s2", new RegionOrder.Follow(1));
+    for (int file = 0; file < 8; file++) {
+      flushRecentFile(1, RECENT_FILES + file);
+      rig.runMillis(1_000);
+    }
+
+    assertThat(millisToMove(0)).isLessThan(200);
+  }
+
+  private String newestFile(int region) {
+    return rig.node("s1").regions().get(region).data().manifest().files().getLast().name();
   }
 
   private boolean isFile(String key) {

@@ -93,6 +93,12 @@ class GatewayWitnessTest {
   }
 
   @Test
+  void soDoesOneWithASlowDiskThatWasKilledAsItAnswered() {
+    world.hosts(Role.GATEWAY).forEach(host -> host.disk().setWriteCost(Duration.ofMillis(40)));
+    aGatewayThatWasKilledStopsItAsItStarts(0);
+  }
+
+  @Test
   void itStaysStoppedIfThatGatewayIsLateAtTheNextStart() {
     var old = writeAndStop(true);
     SimHost gateway = world.hosts(Role.GATEWAY).getFirst();

@@ -51,7 +51,7 @@ public final class Liveness {
     long excusedUntil;
     boolean starved;
 
-    /** When its machine, or most of the cluster, was last short of CPU. */
+    /** When it last shared in a general lack of CPU. */
     long shortAt = Integer.MIN_VALUE;
 
     int breaks;
@@ -227,7 +227,10 @@ public final class Liveness {
     return shortOfCpu;
   }
 
-  /** Whether the node's machine, or most of the cluster, has lately been short of CPU. */
+  /**
+   * Whether the node has lately shared in a general lack of CPU: that of most nodes, or that of
+   * most machines with storage nodes, its own among them.
+   */
   public boolean lackedCpu(String id) {
     Pulse pulse = pulses.get(id);
     return pulse != null && ticks.since(pulse.shortAt) < SHORTAGE_MEMORY_TICKS;
@@ -260,7 +263,18 @@ public final class Liveness {
     List<Pulse> onThem =
         live.stream().filter(pulse -> machines.contains(pulse.node.address().host())).toList();
     shortOfCpu = 2 * onThem.size() > live.size();
-    (shortOfCpu ? live : onThem).forEach(pulse -> pulse.shortAt = ticks.now());
+    // Otherwise the fault is those machines', and their regions are better off elsewhere.
+    if (shortOfCpu || 2 * storageMachines(onThem) > storageMachines(live)) {
+      (shortOfCpu ? live : onThem).forEach(pulse -> pulse.shortAt = ticks.now());
+    }
+  }
+
+  private static long storageMachines(List<Pulse> nodes) {
+    return nodes.stream()
+        .filter(pulse -> pulse.node.role() == Role.STORAGE)
+        .map(pulse -> pulse.node.address().host())
+        .distinct()
+        .count();
   }
 
   /**

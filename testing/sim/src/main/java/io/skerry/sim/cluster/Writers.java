@@ -2,6 +2,7 @@ package io.skerry.sim.cluster;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
+import io.skerry.gateway.WriteListener;
 import io.skerry.gateway.WriteResult;
 import io.skerry.ingest.WriteParser;
 import io.skerry.ingest.request.Parsed;
@@ -23,6 +24,19 @@ import java.util.function.Consumer;
  * overwrites a few contested ones, some of them days old, field by field.
  */
 final class Writers {
+  /** Like a sender over HTTP whose lines have timestamps. */
+  private record OnAnyThread(Consumer<WriteResult> client) implements WriteListener {
+    @Override
+    public void onResult(WriteResult result) {
+      client.accept(result);
+    }
+
+    @Override
+    public Runnable prepareStored() {
+      return () -> onResult(new WriteResult.Stored());
+    }
+  }
+
   static final long NOW_NANOS = 1_800_000_000_000_000_000L;
   static final String REPLICA_LABEL = "replica";
   private static final List<Long> CONTESTED_TIMES =
@@ -95,13 +109,14 @@ final class Writers {
           write.answer(outcome, world.nowNanos());
           onOutcome.accept(outcome);
         };
+    WriteListener listener = write.id() % 4 == 3 ? onResult::accept : new OnAnyThread(onResult);
     RoutedRows rows = parsed.rows();
     write.handTo(gateway.host());
     long sentNanos = world.nowNanos();
     Runnable read =
         () -> {
           Duration held = Duration.ofNanos(world.nowNanos() - sentNanos);
-          gateway.node().write(rows, held, onResult::accept);
+          gateway.node().write(rows, held, listener);
         };
     gateway.host().post(read);
   }

@@ -123,6 +123,28 @@ final class StoreOutageTest {
     clients.readEveryRegion(ofSeconds(storeHangs ? 60 : 3));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aDrainWhileTheStoreHangsEndsAtOnceWithFollowersAndOtherwiseOnceItIsBack(int followers) {
+    start(followers, 0, 1 << 20);
+    world.hosts().forEach(host -> world.store().silence(host.id(), true));
+    clients.keepWritingEveryRegion(ofMillis(100));
+    world.runFor(ofSeconds(5));
+    List<AdminReply> drained = new ArrayList<>();
+
+    operator.call(new AdminRequest.Drain("s1"), drained::add);
+
+    if (followers == 0) {
+      world.runFor(ofSeconds(30));
+      clients.readEveryRegion(ofSeconds(1));
+      world.hosts().forEach(host -> world.store().silence(host.id(), false));
+    }
+    // A call that hangs must first time out.
+    world.await("the drain", ofSeconds(followers == 0 ? 60 : 5), () -> !drained.isEmpty());
+    assertThat(drained).containsExactly(new AdminReply.Done());
+    clients.readEveryRegion(ofSeconds(1));
+  }
+
   @Test
   void aNodeThatOnlyLoggedIsNoEvidenceAgainstARegion() {
     startOutage(0);
