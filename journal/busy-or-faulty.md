@@ -30,6 +30,9 @@ The full shape, with 2.6 cores taken by the host and writes 7 s behind for 25 s,
 
 The price: while a machine's gateways or storage nodes are starved, a process that freezes there is replaced after 5 s, and one that stutters is not set aside. A killed process, a silent machine and a bad network are found as before.
 
+That rule also excused one starved machine among idle ones, for ever: in the model it kept its regions for all of 120 s, where the older rule set it aside. A neighbour that takes its cores would have slowed every shuffled write.
+So the lack must now be general: of most nodes, or of most machines with storage nodes. Both cases above still are, by reading and in the model. They were not run again.
+
 | Not built | Why |
 | --- | --- |
 | Count the wait for a safepoint as the node's own work | It was our first guess. But it was 3 to 11% of the survivors' pauses, and the JVM tells it only through an internal class |

@@ -460,3 +460,42 @@ Not crossed with these: rollups, and the paced reviews of a node with over 400 r
 | `BucketTextsTest` | Stricter, with a new refusal |
 | `EvolutionTest`, `KnownLabelsTest`, `WriteBufferTest`, `VolumesTest`, `GatewayNodeTest`, `FenceTest`, `ReplayTest`, `TableTest` | Only new cases |
 | Three planted bugs | The same faults in the new lines. All patches still apply |
+
+## The guards that speed work touched
+
+Seven commits were read: b09d3b7e (the witness file), cdcdb46a (fences in batches), 5f2bc58c, a2b8f4a1, 465c8344 and 868f6d20 (manifests, replays and moves), and afcc78f4 (a lack of CPU). No loss or wrong answer was found.
+
+| Found | Outcome |
+| --- | --- |
+| One machine that lacks CPU among idle ones was never set aside | [Fixed](busy-or-faulty.md) |
+| Nor is a node that stutters beside a starved gateway, on a single machine | A [known issue](bugs/stuttering_beside_busy_gateway.md) |
+| A follower that had all its files declined a move, behind another region's hung fetches | Suspected and fixed by others. `WarmMoveTest` now shows it without the fix |
+| The simulator's clients never took an answer from the disk's thread | Three writes in four now do |
+
+| Planted bug | Caught by |
+| --- | --- |
+| `receipts-despite-refusal`, `batch-goes-on-despite-gap`, `checkpoint-before-upload` | Seeds 1, 131 and 136. The second showed only as a lack of progress |
+| A spill without refusals, as 0.8.0 sends, counts as committed | Seed 0, as a lack of progress, and not `FenceTest` |
+| A spill's commit points are dropped | A new case of `FenceTest` |
+| The gateway answers without waiting for the file | `GatewayWitnessTest`, now that its clients take that path |
+| Answers leave before the write | `WitnessFileTest` |
+| A write releases answers that came during it; a failed write releases none | New cases of it. The simulator runs a job in one step, so nothing had reached a job's second write |
+| No ranks; no page loaded off the loop | `ReplayTest` |
+| A replay is never owed, or always | `MoveTest` |
+| A replay that waits for the store is owed | A new case of `MassFailoverTest` |
+| No fetch stalls; a lost file stops a move | `WarmMoveTest`, which also gained lost and short files, and a second try after a decline |
+| A lack of CPU excuses other machines too | `LivenessTest`, and a new case of `SlowNodesTest` |
+
+`StoreOutageTest` now drains a node while the store hangs. With followers that ends within 5 s. Without, it ends once the store is back, and reads and writes go on meanwhile.
+
+| Changed test | Verdict |
+| --- | --- |
+| `WarmMoveTest`, the store that hangs | **Another promise.** It demanded a move within 1.2 s, and now a decline. It is as strict about writes, but had lost the check that a second region's move is not held up, which was the bug above. That check is back, for a follower |
+| `WarmMoveTest`, the store that fails | Only renamed |
+| The patches `batch-committed-despite-refusal` and `receipts-despite-refusal` | The same bugs at the new line |
+| `FenceTest`, `MoveTest`, `ReplayTest`, `LivenessTest`, `SlowNodesTest` | They only gained cases |
+
+The fix replaced the case of `LivenessTest` in which one machine of three was excused. One case now denies that, and another makes the same checks with two of three. Nobody else has checked that change.
+
+Only read: a log node of 0.8.0 beside these clients, the order of manifests and files, and real threads racing in the witness file. Splits, deletes and restores were crossed only as the simulator's seeds cross them.
+Ranks are strict, so a follower's replay waits for as long as leaders' replays fill the log nodes. A move cannot: it claims or declines, or the controller ends it after 60 s.

@@ -78,6 +78,7 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 | [slow_store_fails_reads_cut_from_log](slow_store_fails_reads_cut_from_log.md) | Availability | Open |
 | [starved_cluster_waits_for_frozen_leader](starved_cluster_waits_for_frozen_leader.md) | Availability | Open |
 | [store_outage_fails_own_two_spellings](store_outage_fails_name_in_doubt.md) | Availability | Open |
+| [stuttering_beside_busy_gateway](stuttering_beside_busy_gateway.md) | Availability | Open |
 | [stuttering_heir_not_set_aside](stuttering_heir_not_set_aside.md) | Availability | Open |
 | [tied_region_passes_over_follower](tied_region_passes_over_follower.md) | Availability | Open |
 | [unreadable_sector_stops_log](unreadable_sector_stops_log.md) | Availability | Open |
