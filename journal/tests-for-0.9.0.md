@@ -499,3 +499,28 @@ The fix replaced the case of `LivenessTest` in which one machine of three was ex
 
 Only read: a log node of 0.8.0 beside these clients, the order of manifests and files, and real threads racing in the witness file. Splits, deletes and restores were crossed only as the simulator's seeds cross them.
 Ranks are strict, so a follower's replay waits for as long as leaders' replays fill the log nodes. A move cannot: it claims or declines, or the controller ends it after 60 s.
+
+## The shortcuts of reads
+
+The diffs of the read path since 93699278 were read, and showed **no wrong answer and no needless failure**. Then 48 bugs were planted in them, one at a time.
+The tests of the wide scan, its texts, the fleet, cached reads, stored results and bills caught 28. Eighteen more are caught now. Two change no answer: a run of times that outlives a drop is only noted later, and a search for anchors reaches back too far for a wide scan.
+
+| Gap | Now |
+| --- | --- |
+| **No simulated read handed ranges to groups in runs.** With the simulator's small slices, threads share any range over a second, and take its series one by one | `AwkwardFleetTest` and four more seeds of `FleetReadsTest` read with the real settings. The random scenarios still do not reach it |
+| Of the reductions of latest values, those tests used only the plain sum | `AwkwardFleetTest` compares 17 expressions with the ordinary scan |
+| No wide scan of those tests met a rule of retention, a lapse, a parent's file or a name in doubt | Each has a case |
+| Unsigned values; many keys without a label; a new key after a matcher had passed all; a graph that begins at a chunk's first point; an outline of an older table; a hash that collides with another table's key; a table older than a file's list | `RecentReadsTest` has them |
+| No move of `StoredResultsTest` came before the finalize | One does, and asks for no results |
+
+`RecentReadsTest` then passed with 300 seeds, and `AwkwardFleetTest` with 32. A draft of the latter failed one seed of 32, since it killed a region's leaders four times in a row, which rightly held the region. It now crashes nodes three times at most.
+A look-up by hash alone trusts that a table has every key of a file that names it. A temporary check found it so in over a million look-ups, through splits, moves, crashes and revisions.
+
+Restored rollups, the volumes that spare the newest files, the reads that fail soon and the turns of retries were only read, and no bug was planted there. No real 0.8.0 was run: its format level stood in for it.
+
+| Changed test | Verdict |
+| --- | --- |
+| `RecentReadsTest` | Stricter. It checks floats and runs too, evicts lists, and has a device without a site. Files of its awkward seeds still name no table |
+| `ScanWorkTest`, `FileFuzzTest`, `SliceSchedulerTest`, `ReadWorld` | They follow new signatures with the same values. The scheduler's gained a case |
+| `AdmissionTest`, `SharingTest`, `StoreOutageTest`, `StoredResultsTest`, `VolumesTest`, `NumberedTextsTest`, `AotCacheTest` | They only gained cases or assertions |
+| `JvmOptionsTest` | It follows the design: the former 76 MiB are now pinned through the share at which marking begins. **Weaker:** a heap that is committed whole passed without the thread that provides its pages, or the smaller share of waste. It checks both now |
