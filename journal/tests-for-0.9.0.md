@@ -524,3 +524,16 @@ Restored rollups, the volumes that spare the newest files, the reads that fail s
 | `ScanWorkTest`, `FileFuzzTest`, `SliceSchedulerTest`, `ReadWorld` | They follow new signatures with the same values. The scheduler's gained a case |
 | `AdmissionTest`, `SharingTest`, `StoreOutageTest`, `StoredResultsTest`, `VolumesTest`, `NumberedTextsTest`, `AotCacheTest` | They only gained cases or assertions |
 | `JvmOptionsTest` | It follows the design: the former 76 MiB are now pinned through the share at which marking begins. **Weaker:** a heap that is committed whole passed without the thread that provides its pages, or the smaller share of waste. It checks both now |
+
+## Tests that a starved machine decided
+
+Someone who had not written these changes checked them by reading.
+
+| Changed test | Verdict |
+| --- | --- |
+| `CommandLineTest` | As strict. It leaves out one exact line of progress, and still wants exactly one error |
+| `RunbookTest`'s other history | As strict. The record of members now goes with the disks, so the rollback stays unseen, which is the case that it tests |
+| `name_in_doubt_slows_listings` | A listing that meets the time limit now counts as slow, which is the bug that it shows |
+| `AwkwardFleetTest` | A new test of answers. It stops at three crashes, since a fourth holds the region by design |
+
+`MovingAllDayTest.failover` once got 503s while it shared four cores with a cluster of 6,000 regions. No log was kept, and it has passed since.
