@@ -537,3 +537,16 @@ Someone who had not written these changes checked them by reading.
 | `AwkwardFleetTest` | A new test of answers. It stops at three crashes, since a fourth holds the region by design |
 
 `MovingAllDayTest.failover` once got 503s while it shared four cores with a cluster of 6,000 regions. No log was kept, and it has passed since.
+
+## Cuts among a pair's samples
+
+Someone who did not write 46ea3c85 and 8dfe9cb1 read them. **No loss or wrong answer was found.** `MatchRestoreTest`, `FlattenedRollupsTest` and `RollupsTest` passed on them, once each.
+
+`CutScrapes` leaves out only samples that lie beyond the first or last point that shows in the range, so a lone replica, a correction and a revision stay. It asks only the backup, so neighbouring pieces may be restored in any order.
+`CutScrapesTest` knows each sample's scrape. In 1,000 seeds with three skewed and jittered replicas, gaps, corrections and revisions, a piece kept exactly the samples of the scrapes that show in it.
+Five planted bugs each failed it: no comparison with the point inside, no check for rolled-up times, a shorter reach, a narrower first read, and no cut at the end.
+Its first draft failed by its own mistake: it began buckets a nanosecond after the hour, and they begin a millisecond after it.
+
+The test supplies what shows, so it does not cover the backup's scan. Nor has it stale markers, or samples of one scrape that are half an interval apart or more.
+
+By reading only: an export's `cutsPair` takes a revision's mark for a replica's. So a revision that awaits its rollup near a bound gets the pair's 422 needlessly, until it is rolled up.
