@@ -549,4 +549,4 @@ Its first draft failed by its own mistake: it began buckets a nanosecond after t
 
 The test supplies what shows, so it does not cover the backup's scan. Nor has it stale markers, or samples of one scrape that are half an interval apart or more.
 
-By reading only: an export's `cutsPair` takes a revision's mark for a replica's. So a revision that awaits its rollup near a bound gets the pair's 422 needlessly, until it is rolled up.
+An export's `cutsPair` took a revision's mark for a replica's, so a revision near a bound got the pair's 422 needlessly. `FlattenedRollupsTest` now has that case.

@@ -181,6 +181,14 @@ class FlattenedRollupsTest {
     }
     skerry(cluster, "export", "pair_v", "--end=" + (old - 2 * HOUR), "-o", file.toString());
     assertThat(file).content().contains("\"replica\":\"a\"").endsWith("{\"rollups\":\"end\"}\n");
+
+    String revised =
+        "{\"metric\":{\"__name__\":\"pair_v\",\"id\":\"lone\"},\"values\":[2],\"timestamps\":[%d000]}\n"
+            .formatted(old - 9 * HOUR);
+    Path lines = Files.writeString(dir.resolve("revised.jsonl"), revised);
+    skerry(cluster, "import", "--revision=1", lines.toString());
+    skerry(cluster, "export", "pair_v", "--end=" + (old - 9 * HOUR), "-o", file.toString());
+    assertThat(file).as("a revision is no replica").content().contains("lone");
   }
 
   /** Returns the number of points. */

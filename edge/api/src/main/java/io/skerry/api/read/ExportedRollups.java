@@ -1,5 +1,6 @@
 package io.skerry.api.read;
 
+import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.format.Feature;
@@ -135,6 +136,8 @@ final class ExportedRollups implements SeriesStreamReader.Listener {
         new ExportedRollups(
             key ->
                 ReplicaMarks.seriesLength(key.bytes(), key.offset(), key.length()) < key.length()
+                        && RevisionMarks.of(key.bytes(), key.offset(), key.length())
+                            == RevisionMarks.PLAIN
                     ? request.rolledUp().timesOf(key)
                     : TimeRanges.NONE);
     return !search.in(copies, request).found.isEmpty();
