@@ -171,6 +171,11 @@ class FlattenedRollupsTest {
             + sample.formatted("b", old - 1)
             + sample.formatted("a", old + 1);
     assertThat(cluster.write(scrapes).statusCode()).isEqualTo(204);
+    String revised =
+        "{\"metric\":{\"__name__\":\"pair_v\",\"id\":\"lone\"},\"values\":[2],\"timestamps\":[%d000]}\n"
+            .formatted(old - 9 * HOUR);
+    Path lines = Files.writeString(dir.resolve("revised.jsonl"), revised);
+    skerry(cluster, "import", "--revision=1", lines.toString());
     cluster
         .client()
         .post("/admin/retention?period=2d&match=pair_v&rollup=1h:7y&grace=1d&confirm=true");
@@ -182,11 +187,6 @@ class FlattenedRollupsTest {
     skerry(cluster, "export", "pair_v", "--end=" + (old - 2 * HOUR), "-o", file.toString());
     assertThat(file).content().contains("\"replica\":\"a\"").endsWith("{\"rollups\":\"end\"}\n");
 
-    String revised =
-        "{\"metric\":{\"__name__\":\"pair_v\",\"id\":\"lone\"},\"values\":[2],\"timestamps\":[%d000]}\n"
-            .formatted(old - 9 * HOUR);
-    Path lines = Files.writeString(dir.resolve("revised.jsonl"), revised);
-    skerry(cluster, "import", "--revision=1", lines.toString());
     skerry(cluster, "export", "pair_v", "--end=" + (old - 9 * HOUR), "-o", file.toString());
     assertThat(file).as("a revision is no replica").content().contains("lone");
   }
