@@ -550,3 +550,7 @@ Its first draft failed by its own mistake: it began buckets a nanosecond after t
 The test supplies what shows, so it does not cover the backup's scan. Nor has it stale markers, or samples of one scrape that are half an interval apart or more.
 
 An export's `cutsPair` took a revision's mark for a replica's, so a revision near a bound got the pair's 422 needlessly. `FlattenedRollupsTest` now has that case.
+
+`LateWritesTest` once got 504 for the write that should have lain in a paused gateway, and without a second wait. So that write had been sent on before the pause, as far as we can tell: a `SIGSTOP` took up to 16 ms to stop all threads on that busy machine. The test now waits until they have stopped.
+
+`LivenessTest`'s two cases that replace the one of an excused machine were read by someone else. They ask for more: a lone starved machine is no longer excused.

@@ -13,6 +13,8 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,6 +61,9 @@ class LateWritesTest {
       node.freeze();
     }
     gateways.getLast().freeze();
+    for (NodeProcess node : List.of(paused.getLast(), gateways.getLast())) {
+      Await.until("every thread to stop", () -> hasStopped(node));
+    }
     CompletableFuture<Answered> inSocket = send(gateways.getLast(), "late v=1 1");
     assertThat(send(gateways.getFirst(), "late v=2 1").join().status).isEqualTo(504);
 
@@ -96,6 +101,20 @@ class LateWritesTest {
     assertThat(get("/api/v1/export?match[]=beside_v"))
         .contains(IntStream.range(0, small.size()).boxed().toList().toString().replace(" ", ""));
     assertThat(get("/api/v1/export?match[]=crowd_f")).contains("\"values\":[1]");
+  }
+
+  /** The other threads run on until the one that was signalled gets a core. */
+  private static boolean hasStopped(NodeProcess node) throws IOException {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/" + node.pid() + "/task"))) {
+      for (Path thread : threads.toList()) {
+        if (!Files.readString(thread.resolve("stat")).contains(") T ")) {
+          return false;
+        }
+      }
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   private static Duration slowest(List<Answered> answers) {
