@@ -62,7 +62,7 @@ class ArchitectureTest {
           entry(
               "cli",
               "api bench control controller gateway ingest log logclient lsm query runtime"
-                  + " series storage"));
+                  + " rows series storage"));
 
   private static final List<String> EDGE = List.of("runtime", "api", "cli", "bench");
 
