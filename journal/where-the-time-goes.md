@@ -77,3 +77,40 @@ Before its cut, a write waited a typical 13 and 18 ms for the tick, and under 1 
 
 **The two shapes have different troubles.** On 12 nodes the tail is long, and belongs to one node at a time. On 150 nodes even the first half is slow, since all loops wake together and queue for cores: they ran for 4.6 cores and waited for 12.8.
 The start on 150 nodes was worse than before. Writes were up to 10 s behind for 25 s, and 774 were refused. That build had [a training that was taken back](cold-code.md).
+
+## After the second round
+
+7fb3d2d1 and 0.8.0 took turns three times on a machine that ran nothing else, for 60 s and then 30 measured, with no profiler. [The manual](../docs/benchmarks.md#tidewires-day) has the new build's figures. No answer was wrong.
+In the third pair the machine's cores waited 155 and 209 s for the host's, against 5 to 49 in the others.
+
+| | 12 nodes | 150 nodes |
+| --- | --- | --- |
+| Cores; the limit | 8.0, 7.4, 8.9; 1.3 | 11.8, 12.8, 16.2; 2.3 |
+| 0.8.0's cores | 12.5, 12.1, 13.2 | 23.8, 20.4, 22.4 |
+| Points per CPU-second, over 0.8.0's | 1.56, 1.62, 1.47 | 1.83, 1.54, 1.28 |
+| The slowest of four senders' p99, ms | 103, 101, 65 | 95, 102, 187 |
+| 0.8.0's | 88, 99, 69 | 8,282, 346, 4,014 |
+| 0.8.0's slowest board of the fleet, s | 0.8, 2.0, 1.3 | 13, 7, 16 |
+| A cut in the first run, typical and slowest 1%, ms: half | 13; 75 | 22; 48 |
+| 90% | 13; 76 | 24; 51 |
+| The last | 13; 87 | 25; 66 |
+| A read of the fleet, likewise: half | 69; 234 | 233; 495 |
+| 90% | 86; 245 | 323; 956 |
+| The last | 99; 383 | 352; 976 |
+
+The day still takes five to seven times the limit. **Writes' p99 on 12 nodes is no better than 0.8.0's.** The tail of one node is gone, but in the slowest cuts even the first half was late, so something that they share stood still: the one log leader, its disk or a gateway. That was not traced.
+
+What stands in the way of the rest has its measurements in [cold code](cold-code.md), [what a point costs after its commit](after-the-commit.md) and [lists that fit](lists-that-fit.md).
+
+## A small cluster, flat out
+
+93699278 and 0.8.0 took turns on six cores with 3M series, for 12 s and then 12 measured. The last flush counts. Figures are M points per CPU-second, and the third run of 93699278 did not end in its 400 s.
+
+| | 24 regions | 0.8.0 | 12,000 regions | 0.8.0 |
+| --- | --- | --- | --- | --- |
+| Grouped lines | 2.8, 2.9 | 3.6, 3.5, 3.2 | 0.53, 0.55 | 0.98, 0.96, 1.12 |
+| Shuffled gzip | 2.2, 2.1 | 2.3, 2.3, 2.3 | 0.41, 0.49 | 0.87, 0.62, 0.52 |
+| One field | 0.71, 0.70 | 0.76, 0.76, 0.72 | 0.08, 0.06 | 0.24, 0.23, 0.27 |
+| Remote write | 0.52, 0.51 | 0.48, 0.50, 0.48 | 0.08, 0.09 | 0.16, 0.12, 0.09 |
+
+So the first redesigns made many small regions much dearer. One later run on four cores did not show that, and this layout has not been run since.
