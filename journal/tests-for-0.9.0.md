@@ -551,6 +551,6 @@ The test supplies what shows, so it does not cover the backup's scan. Nor has it
 
 An export's `cutsPair` took a revision's mark for a replica's, so a revision near a bound got the pair's 422 needlessly. `FlattenedRollupsTest` now has that case.
 
-`LateWritesTest` once got 504 for the write that should have lain in a paused gateway, and without a second wait. So that write had been sent on before the pause, as far as we can tell: a `SIGSTOP` took up to 16 ms to stop all threads on that busy machine. The test now waits until they have stopped.
+`LateWritesTest` once got 504 for the write that should have lain in a paused gateway, and without a second wait. So that write had been sent on before the pause, as far as we can tell: a `SIGSTOP` took up to 16 ms to stop all threads on that busy machine. The test now waits until they have stopped. Someone else read the change and found it as strict, and found no path by which a request that lay unread gets 504.
 
 `LivenessTest`'s two cases that replace the one of an excused machine were read by someone else. They ask for more: a lone starved machine is no longer excused.
