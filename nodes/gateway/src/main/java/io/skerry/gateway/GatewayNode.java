@@ -87,7 +87,7 @@ public final class GatewayNode implements Node {
 
   private long stopMark = -1;
   private Runnable onStopped = () -> {};
-  private LongSupplier roomBytes = () -> Long.MAX_VALUE;
+  private LongSupplier numberRoomBytes;
 
   public GatewayNode(NodeContext context, GatewaySettings settings) {
     this.context = context;
@@ -98,6 +98,7 @@ public final class GatewayNode implements Node {
     link.onSpread(partitioner::spreadOver);
     destinations = new Destinations(link.lease().clocks());
     cutter = new Cutter();
+    numberRoomBytes = settings::memoryBytes;
     numbers = new KeyNumbers(context, routes().tree(), this::numberBytesMax);
     resize();
     routing = currentRouting();
@@ -123,12 +124,12 @@ public final class GatewayNode implements Node {
 
   /** Keys' numbers only save work, so they get what unanswered writes leave of this memory. */
   public void fitNumbersInto(LongSupplier bytes) {
-    roomBytes = bytes;
+    numberRoomBytes =
+        () -> bytes.getAsLong() - admission.admittedBytes() - admission.waitingBytes();
   }
 
   private long numberBytesMax() {
-    long left = roomBytes.getAsLong() - admission.admittedBytes() - admission.waitingBytes();
-    return Math.clamp(left, settings.memoryBytes() / 4, settings.memoryBytes());
+    return Math.max(numberRoomBytes.getAsLong(), settings.memoryBytes() / 4);
   }
 
   /** The log, as this gateway's reads may ask it. */

@@ -138,6 +138,19 @@ class PackingTest {
   }
 
   @Test
+  void numbersOutgrowTheBufferWhileTheHeapHasRoom() {
+    int bufferBytes = 64 << 10;
+    var small = new Rig(1, GatewaySettings.defaults().withMemoryBytes(bufferBytes));
+    small.gateway.fitNumbersInto(() -> 16L * bufferBytes);
+    for (int name = 0; name < 1000; name++) {
+      small.await(small.writeNamed("m" + name, 0, 1, 2, 3, 4, 5, 6, 7));
+    }
+
+    assertThat(small.host.metrics().sum("skerry_gateway_number_bytes"))
+        .isBetween(2.0 * bufferBytes, 16.0 * bufferBytes);
+  }
+
+  @Test
   void rowsThatArePackedAndNeverSentDefineNothing() {
     store(packer.pack(rows(500, 10)));
     List<Slice> definitions = spelledFromNowOn();

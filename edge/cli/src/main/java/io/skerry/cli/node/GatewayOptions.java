@@ -41,6 +41,9 @@ public final class GatewayOptions implements RoleOptions {
   /** Room for the largest body, and for small ones beside it. */
   private static final long BODY_BUDGET_BYTES_MIN = 40 * MIB;
 
+  /** With this, keys' numbers have room for about 130M label sets. */
+  private static final long GROWTH_BYTES_MAX = 4096 * MIB;
+
   @Option(
       names = "--gateway-buffer",
       paramLabel = "SIZE",
@@ -89,6 +92,8 @@ public final class GatewayOptions implements RoleOptions {
   /** The heap that they have shrunk for. */
   private long shortHeapBytes = Long.MAX_VALUE;
 
+  private long growthBytes;
+
   @Override
   public Role role() {
     return Role.GATEWAY;
@@ -118,11 +123,28 @@ public final class GatewayOptions implements RoleOptions {
     return 2 * Math.min(heapBytes / 4, 256 * MIB) + Math.min(heapBytes / 8, 256 * MIB);
   }
 
+  /** Only keys' numbers need more. They leave most of it to whatever shares the machine. */
+  @Override
+  public void seeFreeMemory(long bytes) {
+    growthBytes = Math.clamp(bytes / 4 / MIB * MIB, 0, GROWTH_BYTES_MAX);
+  }
+
+  @Override
+  public long growthBytes() {
+    return growthBytes;
+  }
+
+  /** How much of a heap is there for keys' numbers alone. Under {@code up} none is. */
+  private long growthIn(long heapBytes) {
+    return Math.clamp(heapBytes - fullHeapBytes(), 0, growthBytes);
+  }
+
   /** The shares come to half of it, so they grow only once the heap has room for all budgets. */
   @Override
   public long sharedBytes(long heapBytes) {
     long least = (long) (share * heapBytes(false));
-    return Math.min(heapBytes, least + 2 * Math.max(0, heapBytes - fullHeapBytes()));
+    long surplus = heapBytes - growthIn(heapBytes) - fullHeapBytes();
+    return Math.min(heapBytes, least + 2 * Math.max(0, surplus));
   }
 
   @Override
@@ -140,7 +162,8 @@ public final class GatewayOptions implements RoleOptions {
    * must not drop numbers while there is room, since that makes each row four times as dear.
    */
   long lentToNumbersBytes(long heapBytes) {
-    return Math.min(2 * bufferBytes() + queryBytes(heapBytes), heapBytes / 2);
+    long growth = growthIn(heapBytes);
+    return growth + Math.min(2 * bufferBytes() + queryBytes(heapBytes), (heapBytes - growth) / 2);
   }
 
   long bufferBytes() {

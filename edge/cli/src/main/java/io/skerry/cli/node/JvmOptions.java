@@ -64,6 +64,10 @@ public final class JvmOptions {
           "-XX:-G1UseAdaptiveIHOP",
           "-XX:-ClassUnloadingWithConcurrentMark");
 
+  /** The heap grows only once what lives in it needs that, and by small steps. */
+  private static final List<String> G1_GROWS_LATE =
+      List.of("-XX:MinHeapFreeRatio=10", "-XX:GCTimeRatio=1");
+
   /** Such a heap is marked once this much of its usual size is old. */
   private static final int MARKED_PERCENT = 70;
 
@@ -194,6 +198,7 @@ public final class JvmOptions {
     long wanted = heap != null ? heap.bytes() : role.heapBytes(small);
     long room = (memoryBytes - Math.min(OUTSIDE_HEAP_BYTES, memoryBytes / 3)) / MIB * MIB;
     if (small || heapBytes(role) <= room) {
+      role.seeFreeMemory(small || heap != null ? 0 : room - heapBytes(role));
       return Optional.empty();
     }
     String limit =
@@ -242,11 +247,12 @@ public final class JvmOptions {
     // Otherwise Netty unpacks its native library into the temporary folder, which may be noexec.
     Path jar = Path.of(System.getProperty("java.class.path")).toAbsolutePath();
     options.add("-Djava.library.path=" + jar.resolveSibling("lib"));
-    options.add("-Xmx" + heapMib + "m");
+    long growthMib = machine == Machine.OWN ? role.growthBytes() / MIB : 0;
+    options.add("-Xmx" + (heapMib + growthMib) + "m");
     options.add("-XX:MaxDirectMemorySize=" + (queueBudgetBytes() / MIB + 256) + "m");
     boolean crowded = isCrowded(role, machine);
     options.addAll(crowded ? List.of(LowPriority.ON_FEW_CORES) : List.of());
-    // A heap that the JVM touches in advance must not grow, since it would touch each step in a
+    // A heap that the JVM touches in advance should not grow, since it touches each step in a
     // pause.
     boolean lean = machine != Machine.OWN && !extra.contains(PRE_TOUCH);
     // A storage node's heap grows for minutes. It is committed whole, so that its pages can be
@@ -259,6 +265,7 @@ public final class JvmOptions {
           lean && !small ? leanOptions(usualHeapBytes(role, machine), firstMib * MIB) : List.of());
       // Long pauses there are waits for a core, and no reason to enlarge the heap.
       options.addAll(crowded && !small ? List.of("-XX:GCTimeRatio=1") : List.of());
+      options.addAll(growthMib > 0 ? G1_GROWS_LATE : List.of());
       // A gateway copies all the requests that are in flight.
       int threads = crowded ? 1 : role.role() == Role.GATEWAY ? 4 : 2;
       options.addAll(small ? List.of() : List.of("-XX:ParallelGCThreads=" + threads));

@@ -33,6 +33,14 @@ public interface RoleOptions {
     return heapBytes(false);
   }
 
+  /** Is told of the memory that its default heap leaves free in the container or machine. */
+  default void seeFreeMemory(long bytes) {}
+
+  /** How far its heap may grow past {@link #fullHeapBytes}, into that memory. */
+  default long growthBytes() {
+    return 0;
+  }
+
   /** How much of a heap counts for the budgets that are shares of it. */
   default long sharedBytes(long heapBytes) {
     return heapBytes;

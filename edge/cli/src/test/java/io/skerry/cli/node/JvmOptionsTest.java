@@ -88,6 +88,34 @@ class JvmOptionsTest {
   }
 
   @Test
+  void onALargeMachineAGatewaysHeapMayGrowForKeysNumbersAlone() {
+    var jvm = new JvmOptions();
+    var gateway = new GatewayOptions();
+    assertThat(jvm.fitTo(20L << 30, gateway)).isEmpty();
+    assertThat(jvm.forNode(gateway, Machine.OWN)).contains("-Xms3072m", "-Xmx7168m");
+    assertThat(jvm.forNode(gateway, Machine.CROWDED)).contains("-Xmx3072m");
+
+    assertThat(gateway.lentToNumbersBytes(7L << 30) >> 20).isEqualTo(4096 + 1536);
+    assertThat(gateway.lentToNumbersBytes(3L << 30) >> 20).isEqualTo(1536);
+    assertThat(gateway.queryBytes(7L << 30)).isEqualTo(512 << 20);
+    assertThat(gateway.bodyBudgetBytes(7L << 30)).isEqualTo(256 << 20);
+  }
+
+  @Test
+  void aGatewaysHeapOutgrowsNeitherItsContainerNorASizeThatIsSet() {
+    var jvm = new JvmOptions();
+    var gateway = new GatewayOptions();
+    assertThat(jvm.fitTo(3840L << 20, gateway)).isEmpty();
+    assertThat(jvm.forNode(gateway, Machine.OWN)).contains("-Xmx3072m");
+    assertThat(jvm.fitTo(4864L << 20, gateway)).isEmpty();
+    assertThat(jvm.forNode(gateway, Machine.OWN)).contains("-Xmx3328m");
+
+    jvm.heap = new ByteSize(4L << 30);
+    assertThat(jvm.fitTo(64L << 30, gateway)).isEmpty();
+    assertThat(jvm.forNode(gateway, Machine.OWN)).contains("-Xms4096m", "-Xmx4096m");
+  }
+
+  @Test
   void aGatewaysDefaultBudgetsFitAnyHeapThatItGets() {
     for (long mib = 512; mib <= 8192; mib += 64) {
       var jvm = new JvmOptions();
