@@ -3,8 +3,8 @@ package io.skerry.lsm;
 import static java.util.Objects.requireNonNull;
 
 import io.skerry.lsm.scan.Source;
-import io.skerry.lsm.volume.Holders;
 import io.skerry.lsm.volume.LookUp;
+import io.skerry.lsm.volume.MatchingFiles;
 import io.skerry.series.Matcher;
 import io.skerry.series.RequiredLabels;
 import io.skerry.series.ScanGuard;
@@ -84,7 +84,7 @@ record DescribedParts(OpenVolumes opener, Volume volume, List<Part> parts) {
     }
     try (ScanScope scope = new ScanScope(guard)) {
       return unlessDamaged(
-          () -> opening(Holders.among(numbers(), opener.walk(volume, selection, scope))));
+          () -> opening(MatchingFiles.among(numbers(), opener.walk(volume, selection, scope))));
     }
   }
 

@@ -3,7 +3,7 @@ package io.skerry.lsm;
 import io.skerry.base.format.Since;
 import io.skerry.lsm.cache.LocalFiles;
 import io.skerry.lsm.file.FileImage;
-import io.skerry.lsm.volume.Presence;
+import io.skerry.lsm.volume.VolumeEntry;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -197,8 +197,8 @@ public record FileInfo(
   }
 
   /** How volumes say when a series is in it. */
-  Presence presence() {
-    return new Presence(minNanos(), maxNanos());
+  VolumeEntry presence() {
+    return new VolumeEntry(minNanos(), maxNanos());
   }
 
   /** The time of the latest point. */

@@ -1,6 +1,6 @@
 package io.skerry.lsm;
 
-import io.skerry.series.Holdings;
+import io.skerry.series.ScanBuffers;
 import io.skerry.series.ScanGuard;
 
 /** Keeps the account that a storage node keeps for a query, and counts its checks. */
@@ -10,7 +10,7 @@ final class LimitedGuard implements ScanGuard {
   private final long bytesMax;
   private final int partPoints;
   private final boolean wantsText;
-  private final Holdings holdings = new Holdings(this, Long.MAX_VALUE);
+  private final ScanBuffers holdings = new ScanBuffers(this, Long.MAX_VALUE);
   private long reservedBytes;
   private int admittedPoints;
   private long checks;

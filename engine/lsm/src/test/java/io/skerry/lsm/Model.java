@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.lsm.coding.Column;
-import io.skerry.series.Holdings;
 import io.skerry.series.LabelSink;
 import io.skerry.series.Labels;
 import io.skerry.series.Points;
+import io.skerry.series.ScanBuffers;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
@@ -206,12 +206,12 @@ final class Model {
   private static final class PartGuard implements ScanGuard {
     private final int partPoints;
     private final boolean smallBatches;
-    private final Holdings holdings;
+    private final ScanBuffers holdings;
 
     PartGuard(int partPoints, boolean smallBatches) {
       this.partPoints = partPoints;
       this.smallBatches = smallBatches;
-      holdings = new Holdings(this, 10L * batchBytes());
+      holdings = new ScanBuffers(this, 10L * batchBytes());
     }
 
     @Override

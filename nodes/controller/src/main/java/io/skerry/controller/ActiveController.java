@@ -35,7 +35,7 @@ import io.skerry.controller.placement.Moves;
 import io.skerry.controller.placement.Placer;
 import io.skerry.controller.placement.Quarantine;
 import io.skerry.controller.placement.RegionKeeper;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.settings.DeleteKeeper;
 import io.skerry.controller.settings.RetentionKeeper;
@@ -59,7 +59,7 @@ final class ActiveController implements ControllerNode.Duty {
   /** After this long without a commit, standbys get no answers, so one that can commit steps in. */
   private static final int STUCK_TICKS = 3 * Ticks.PER_SECOND;
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final StateWriter writer;
   private final Roster roster;
   private final RollCall rollCall;
@@ -94,7 +94,7 @@ final class ActiveController implements ControllerNode.Duty {
   private boolean actScheduled;
   private boolean stopped;
 
-  ActiveController(Surroundings around, ControlState state, Log.ClaimResult.Won claim) {
+  ActiveController(ControllerContext around, ControlState state, Log.ClaimResult.Won claim) {
     this.around = around;
     Feed routes = new Feed();
     writer = new StateWriter(around.context(), state, claim, around.settings().snapshotEvery());

@@ -11,11 +11,11 @@ import io.skerry.control.timing.TimingMessage;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.RollCallMessage;
 import io.skerry.controller.process.Certificates;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.ControllerLink;
 import io.skerry.controller.process.ControllerSettings;
 import io.skerry.controller.process.Liveness;
 import io.skerry.controller.process.StoreAccess;
-import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.state.ControlState;
 import io.skerry.logclient.Log;
@@ -43,7 +43,7 @@ public final class ControllerNode implements Node {
     void stop();
   }
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final ControlState state = new ControlState();
   private final Metrics.Gauge activeGauge;
   private Duty duty;
@@ -56,7 +56,7 @@ public final class ControllerNode implements Node {
     var link = new ControllerLink(context, store, new Inbox());
     var liveness = new Liveness(ticks, settings.failureTimeout());
     around =
-        new Surroundings(
+        new ControllerContext(
             store.monitoredContext(),
             settings,
             log,

@@ -3,8 +3,8 @@ package io.skerry.controller;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.control.wire.ControlMessage;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Liveness;
-import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.state.Change.NodeRecord;
 import io.skerry.controller.state.ControlState;
@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A controller that follows the state, watches the active one, and claims its place if it goes. Of
- * one that it has never heard, it goes by {@link Hearsay}: the link between the two may be cut.
+ * one that it has never heard, it goes by {@link ControllerSightings}: the link between the two may
+ * be cut.
  */
 final class Standby implements ControllerNode.Duty {
   private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
@@ -31,7 +32,7 @@ final class Standby implements ControllerNode.Duty {
   /** Keeps two controllers that each miss some nodes from trading places every second. */
   private static final int DEPOSED_FACTOR = 10;
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final ControlState state;
   private final StateFollower follower;
   private final Log.WriterListener streamEvents;
@@ -43,10 +44,10 @@ final class Standby implements ControllerNode.Duty {
   private long heardAt;
   private long heardEpoch;
   private int breaks;
-  private Hearsay hearsay;
+  private ControllerSightings hearsay;
 
   Standby(
-      Surroundings around,
+      ControllerContext around,
       ControlState state,
       boolean deposed,
       Log.WriterListener streamEvents,
@@ -56,7 +57,7 @@ final class Standby implements ControllerNode.Duty {
     this.streamEvents = streamEvents;
     this.onElected = onElected;
     this.deposed = deposed;
-    hearsay = new Hearsay(around.ticks(), 0);
+    hearsay = new ControllerSightings(around.ticks(), 0);
     follower = new StateFollower(around.context(), around.log(), state, this::onCaughtUp);
   }
 
@@ -108,7 +109,7 @@ final class Standby implements ControllerNode.Duty {
     latest = seen;
     heardAt = around.ticks().now();
     breaks = 0;
-    hearsay = new Hearsay(around.ticks(), seen.epoch());
+    hearsay = new ControllerSightings(around.ticks(), seen.epoch());
   }
 
   @Override

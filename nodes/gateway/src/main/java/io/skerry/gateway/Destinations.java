@@ -2,7 +2,7 @@ package io.skerry.gateway;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.env.Address;
-import io.skerry.control.WitnessClocks;
+import io.skerry.control.PeerClocks;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * cache.
  */
 final class Destinations {
-  private final WitnessClocks witnesses;
+  private final PeerClocks witnesses;
   private final Map<Address, Peer> peers = new LinkedHashMap<>();
 
   /** Null until the region has had a leader. */
@@ -28,7 +28,7 @@ final class Destinations {
   /** Whether its oldest part is so old that more writes would likely end in doubt too. */
   boolean[] stalled = {};
 
-  Destinations(WitnessClocks witnesses) {
+  Destinations(PeerClocks witnesses) {
     this.witnesses = witnesses;
   }
 

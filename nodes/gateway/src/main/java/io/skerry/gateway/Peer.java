@@ -1,7 +1,7 @@
 package io.skerry.gateway;
 
 import io.skerry.base.env.Address;
-import io.skerry.control.WitnessClocks;
+import io.skerry.control.PeerClocks;
 import io.skerry.write.Deadline;
 import io.skerry.write.NodeClock;
 import io.skerry.write.NumberedFrameWriter;
@@ -30,7 +30,7 @@ final class Peer {
 
   final Address address;
   private final int rank;
-  private final WitnessClocks witnesses;
+  private final PeerClocks witnesses;
   final NodeClock clock = new NodeClock();
   final BackFillShare backFillShare = new BackFillShare();
 
@@ -101,7 +101,7 @@ final class Peer {
 
   private int sweepsUntilStandInsEnd;
 
-  Peer(Address address, WitnessClocks witnesses) {
+  Peer(Address address, PeerClocks witnesses) {
     this.witnesses = witnesses;
     this.address = address;
     rank = address.toString().hashCode();

@@ -7,8 +7,8 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
-import io.skerry.log.state.Graft;
 import io.skerry.log.state.Patchwork;
+import io.skerry.log.state.SalvagedState;
 import io.skerry.log.state.Snapshot;
 import io.skerry.log.state.TopicRegions;
 import io.skerry.log.state.TopicState;
@@ -21,30 +21,30 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Which records and checkpoints from behind a lost stretch of the log count. */
-class GraftTest {
+class SalvagedStateTest {
   private static final ClusterSpec CLUSTER =
       new ClusterSpec("c", 1, List.of(), List.of(List.of("l1", "l2", "l3")));
 
   @Test
   void aClaimKeepsTheRecordsBeforeItAndFencesThoseAfter() {
     Entry claim = new Entry(1, new Command.Claim(0, 1, Owner.NONE));
-    Graft graft = graft(record(1, 3, 1), claim, record(1, 4, 1), record(2, 6, 1));
-    assertThat(graft.runs()).map(Graft.Run::from).containsExactly(3L, 6L);
+    SalvagedState graft = graft(record(1, 3, 1), claim, record(1, 4, 1), record(2, 6, 1));
+    assertThat(graft.runs()).map(SalvagedState.Run::from).containsExactly(3L, 6L);
     assertThat(graft.runs()).map(run -> run.entries().size()).containsExactly(2, 2);
     assertThat(graft.snapshot(2).regions().getFirst().nextSequence()).isEqualTo(7);
   }
 
   @Test
   void noRecordCountsThatALostClaimMayHaveFencedOrThatWasBlanked() {
-    Graft graft = graft(record(1, 3, 1), record(2, 4, 1), record(2, 5, 0));
-    assertThat(graft.runs()).map(Graft.Run::from).containsExactly(4L);
+    SalvagedState graft = graft(record(1, 3, 1), record(2, 4, 1), record(2, 5, 0));
+    assertThat(graft.runs()).map(SalvagedState.Run::from).containsExactly(4L);
     assertThat(graft.snapshot(2).regions().getFirst().nextSequence()).isEqualTo(5);
   }
 
   @Test
   void aRecordThatWasRefusedForAGapDoesNotFollowTheNextOwners() {
     Entry claim = new Entry(1, new Command.Claim(0, 1, Owner.NONE));
-    Graft graft = graft(record(1, 3, 1), record(1, 5, 1), claim, record(2, 4, 1));
+    SalvagedState graft = graft(record(1, 3, 1), record(1, 5, 1), claim, record(2, 4, 1));
 
     assertThat(graft.snapshot(2).regions().getFirst().nextSequence()).isEqualTo(5);
   }
@@ -66,7 +66,7 @@ class GraftTest {
         List.of(new Entry(1, new Command.Claim(0, 0, Owner.NONE)), record(1, 1, 1), claim)) {
       state.apply(entry, TopicState.Effects.NONE);
     }
-    Graft graft = graft(record(1, 1, 1), claim);
+    SalvagedState graft = graft(record(1, 1, 1), claim);
 
     graft.keepThoseStoredBy(state);
     assertThat(graft.runs()).hasSize(1);
@@ -84,12 +84,12 @@ class GraftTest {
   @Test
   void noCheckpointCounts() {
     Checkpoint sent = ManifestKey.of(CLUSTER, 0, 1, 1, 1, 3).checkpoint();
-    Graft graft = graft(record(1, 3, 1), new Entry(1, new Command.Publish(0, 1, sent)));
+    SalvagedState graft = graft(record(1, 3, 1), new Entry(1, new Command.Publish(0, 1, sent)));
     assertThat(graft.snapshot(2).regions().getFirst().checkpoint()).isEqualTo(Checkpoint.NONE);
   }
 
-  private static Graft graft(Entry... entries) {
-    return new Graft(
+  private static SalvagedState graft(Entry... entries) {
+    return new SalvagedState(
         Snapshot.initial(CLUSTER, 0),
         List.of(0, 1),
         IntStream.range(0, entries.length)

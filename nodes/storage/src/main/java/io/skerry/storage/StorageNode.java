@@ -23,6 +23,7 @@ import io.skerry.storage.files.Janitor;
 import io.skerry.storage.files.ResultKeeper;
 import io.skerry.storage.files.Uploader;
 import io.skerry.storage.memory.Governor;
+import io.skerry.storage.region.ActiveGatewayCheck;
 import io.skerry.storage.region.CacheWarmer;
 import io.skerry.storage.region.Failovers;
 import io.skerry.storage.region.Leader;
@@ -32,7 +33,6 @@ import io.skerry.storage.region.Peers;
 import io.skerry.storage.region.Region;
 import io.skerry.storage.region.Regions;
 import io.skerry.storage.region.Reminders;
-import io.skerry.storage.region.Vouching;
 import io.skerry.storage.region.Workers;
 import io.skerry.storage.region.WriteService;
 import io.skerry.storage.services.Lineage;
@@ -74,7 +74,7 @@ public final class StorageNode implements Node {
   private final Workers workers;
   private final Governor governor;
   private final Snapshots snapshots;
-  private final Reads reads;
+  private final ReadBarrier reads;
   private final ReadService scans;
   private final Deleter deleter;
   private final DoubtfulUploads doubts;
@@ -152,7 +152,7 @@ public final class StorageNode implements Node {
                 new Compactor(services, uploader, link::adopt),
                 janitor,
                 keeper),
-            new Failovers(loop, new Vouching(context, link, writes.gateways())),
+            new Failovers(loop, new ActiveGatewayCheck(context, link, writes.gateways())),
             new CacheWarmer(services, keeper),
             new PageLoads(services));
     doubts = new DoubtfulUploads(context);
@@ -171,7 +171,7 @@ public final class StorageNode implements Node {
         });
     link.reportDoubt(doubts::left);
     governor = new Governor(services, workers, regions);
-    reads = new Reads(services, regions, snapshots, link);
+    reads = new ReadBarrier(services, regions, snapshots, link);
     scans = new ReadService(context, reads, results, settings.reads());
     reviewedNanos = loop.nowNanos();
     roundNanos = loop.nowNanos();

@@ -50,7 +50,7 @@ public final class SettingsLease {
   /** For each witness, the latest question that it has answered. */
   private final Map<Address, Long> answered = new HashMap<>();
 
-  private final WitnessClocks clocks = new WitnessClocks();
+  private final PeerClocks clocks = new PeerClocks();
   private List<Address> witnesses = List.of();
   private volatile long vouchedNanos;
   private volatile boolean forgotten;
@@ -163,7 +163,7 @@ public final class SettingsLease {
         .ifPresent(askedAfterNanos -> extend(bornNanos + askedAfterNanos));
   }
 
-  public WitnessClocks clocks() {
+  public PeerClocks clocks() {
     return clocks;
   }
 

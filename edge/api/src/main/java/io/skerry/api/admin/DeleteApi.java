@@ -13,9 +13,9 @@ import io.skerry.base.format.Feature;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.promql.model.QueryException;
+import io.skerry.query.protocol.CandidateRegions;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.ReplicaFilters;
-import io.skerry.query.protocol.Whereabouts;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.series.Labels;
@@ -303,7 +303,7 @@ record DeleteApi(
     long partitionsMax = inForce.has(Splits.SETTING) ? deletion.characters() / 2 : 0;
     return new AdminRequest.Delete(
         deletion.takingWholeBuckets(true).ofSpelling(spelling),
-        Whereabouts.reachOf(all, context.cluster(), partitionsMax),
+        CandidateRegions.reachOf(all, context.cluster(), partitionsMax),
         requestKey(deletion, exchange),
         selectors.subList(asked.size(), all.size()));
   }

@@ -25,7 +25,7 @@ final class BodyBudget {
   }
 
   /** A holder at one moment. */
-  private record Rank(Holder holder, Standing standing, int missingBytes) {}
+  private record Rank(BodyShare holder, Standing standing, int missingBytes) {}
 
   private static final Comparator<Rank> FIRST_TO_GO =
       Comparator.comparing(Rank::standing).thenComparingInt(rank -> -rank.missingBytes);
@@ -49,7 +49,7 @@ final class BodyBudget {
   private final long slowNanos;
   private final AtomicLong lastBulkNanos = new AtomicLong(System.nanoTime() - BULK_INTERVAL_NANOS);
   private final AtomicLong usedBytes = new AtomicLong();
-  private final Set<Holder> holders = ConcurrentHashMap.newKeySet();
+  private final Set<BodyShare> holders = ConcurrentHashMap.newKeySet();
 
   BodyBudget(HttpLimits limits) {
     this(limits.bodyBudgetBytes(), limits.slowBody());
@@ -64,7 +64,7 @@ final class BodyBudget {
   /**
    * Gives a holder more bytes, if there is room or can be. The caller must not hold its monitor.
    */
-  boolean reserve(Holder asker, int bytes) {
+  boolean reserve(BodyShare asker, int bytes) {
     long used = usedBytes.addAndGet(bytes);
     boolean fits = used <= heavyBytesMax() || makeRoom(asker, bytes);
     if (fits && asker.take(bytes)) {
@@ -79,7 +79,7 @@ final class BodyBudget {
   }
 
   /** The asker's bytes already count as used, as do those that other threads are asking for. */
-  private boolean makeRoom(Holder asker, int bytes) {
+  private boolean makeRoom(BodyShare asker, int bytes) {
     long nowNanos = System.nanoTime();
     int count = holders.size() + (asker.heldBytes() == 0 ? 1 : 0);
     long lightBytes = count <= 1 ? limitBytes : limitBytes / (2L * count);
@@ -89,7 +89,7 @@ final class BodyBudget {
     if (needed <= 0) {
       return true;
     }
-    List<Holder> victims =
+    List<BodyShare> victims =
         holders.stream()
             .filter(holder -> !holder.isInUse() && !holder.equals(asker))
             .map(holder -> rank(holder, lightBytes, nowNanos))
@@ -98,9 +98,9 @@ final class BodyBudget {
             .map(Rank::holder)
             .toList();
     long freed = 0;
-    if (victims.stream().mapToLong(Holder::heldBytes).sum() >= needed) {
+    if (victims.stream().mapToLong(BodyShare::heldBytes).sum() >= needed) {
       long slack = limitBytes / SLACK_DIVISOR;
-      for (Holder victim : victims) {
+      for (BodyShare victim : victims) {
         if (freed < needed + slack && usedBytes.get() > room - slack) {
           freed += victim.evict();
         }
@@ -109,7 +109,7 @@ final class BodyBudget {
     return freed >= needed || usedBytes.get() <= room;
   }
 
-  private Rank rank(Holder holder, long lightBytes, long nowNanos) {
+  private Rank rank(BodyShare holder, long lightBytes, long nowNanos) {
     Standing standing;
     if (holder.heldBytes() <= lightBytes && !holder.isBulk()) {
       standing = Standing.LIGHT;
@@ -121,11 +121,11 @@ final class BodyBudget {
     return new Rank(holder, standing, holder.missingBytes());
   }
 
-  void register(Holder holder) {
+  void register(BodyShare holder) {
     holders.add(holder);
   }
 
-  void release(Holder holder, int bytes) {
+  void release(BodyShare holder, int bytes) {
     if (holder.heldBytes() == 0) {
       holders.remove(holder);
     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Gathers one request's body in a pooled array. Room follows the bytes that really arrived, so
  * announcing a large body costs a client's neighbours nothing.
  */
-final class BodyBuffer extends Holder {
+final class BodyBuffer extends BodyShare {
   static final String NO_ROOM = "too many request bodies are arriving at once";
 
   private static final int GROWTH = 4;

@@ -4,7 +4,7 @@ package io.skerry.runtime.http;
  * The heap that a connection keeps for requests' heads and parameters, from their first byte until
  * the answer. An ordinary head counts as part of its connection, whose number is limited.
  */
-final class HeadMemory extends Holder {
+final class HeadMemory extends BodyShare {
   static final String NO_ROOM =
       "too many requests with long URLs, headers or forms are open at once";
 

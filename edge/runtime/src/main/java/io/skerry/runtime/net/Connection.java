@@ -192,7 +192,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         throw new MalformedException("it is not a Skerry node, or only one end uses TLS");
       }
     }
-    if (frame == null && length <= Intake.SMALL_BYTES) {
+    if (frame == null && length <= PartialFrames.SMALL_BYTES) {
       frame = Frame.kept(length);
     } else if (frame == null && in.hasRemaining()) {
       frame = network.beginLargeFrame(in.get(in.position()), length);

@@ -62,7 +62,7 @@ public final class TcpNetwork implements Network {
   public record Identity(
       String clusterId, ClusterSecret secret, Supplier<Credentials> credentials) {}
 
-  private record Endpoint<M>(Protocol<M> protocol, Receiver<M> receiver, Intake intake) {}
+  private record Endpoint<M>(Protocol<M> protocol, Receiver<M> receiver, PartialFrames intake) {}
 
   private final NettyLoop loop;
   private final Identity identity;
@@ -147,7 +147,8 @@ public final class TcpNetwork implements Network {
   @Override
   public <M> Channel<M> open(Protocol<M> protocol, Receiver<M> receiver) {
     var endpoint =
-        new Endpoint<>(protocol, receiver, new Intake(receiver.intakeBytes(), System::nanoTime));
+        new Endpoint<>(
+            protocol, receiver, new PartialFrames(receiver.intakeBytes(), System::nanoTime));
     Invariant.check(endpoints[protocol.id()] == null, "a process opens each protocol once");
     endpoints[protocol.id()] = endpoint;
     receivers.add(receiver);

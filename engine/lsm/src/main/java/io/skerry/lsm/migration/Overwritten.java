@@ -32,7 +32,7 @@ import java.util.stream.LongStream;
 /**
  * The points of one source that have lost their {@link WriteContests}. A flush or a merge writes
  * voids in their place, since the order of the writes ends with it. It likewise overrules their
- * {@link Claims}, at any format level.
+ * {@link OldReplicaTags}, at any format level.
  */
 public final class Overwritten {
   public static final Overwritten NONE = new Overwritten(0, new Unlisted(List.of(), 0), false);
@@ -174,7 +174,9 @@ public final class Overwritten {
     long[] standing = contests.standingClaims(times[0], times[claims.size() - 1]);
     BitSet lost = new BitSet();
     for (int at = 0; at < claims.size(); at++) {
-      lost.set(at, Claims.isAsWritten(claims, at) && Arrays.binarySearch(standing, times[at]) < 0);
+      lost.set(
+          at,
+          OldReplicaTags.isAsWritten(claims, at) && Arrays.binarySearch(standing, times[at]) < 0);
     }
     return lost;
   }
@@ -208,7 +210,7 @@ public final class Overwritten {
     }
     LongPredicate isLost = ofCopy::contains;
     if (ReplicaMarks.isClaim(mark)) {
-      Claims.overrule(points, from, isLost);
+      OldReplicaTags.overrule(points, from, isLost);
     } else {
       Voids.put(points, from, isLost);
     }

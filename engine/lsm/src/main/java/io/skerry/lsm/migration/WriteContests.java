@@ -162,7 +162,7 @@ public final class WriteContests {
         long[] times = Arrays.copyOf(column.times(), column.size());
         BitSet lost = replaced(piece, rivals, times);
         for (int at = 0; at < times.length; at++) {
-          if (!lost.get(at) && Claims.isAsWritten(column, at)) {
+          if (!lost.get(at) && OldReplicaTags.isAsWritten(column, at)) {
             standing.add(times[at]);
           }
         }

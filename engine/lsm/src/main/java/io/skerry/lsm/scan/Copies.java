@@ -2,7 +2,7 @@ package io.skerry.lsm.scan;
 
 import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.Slice;
-import io.skerry.lsm.migration.Claims;
+import io.skerry.lsm.migration.OldReplicaTags;
 import io.skerry.lsm.migration.WriteContests;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.RollupMark;
@@ -136,7 +136,7 @@ public final class Copies {
    * What is {@link #stored}, with the points that each replica has claimed in place of its claims.
    */
   NavigableMap<Slice, List<Stretch>> unrevisedBySender() {
-    return Claims.bySender(stored(), pieces, guard);
+    return OldReplicaTags.bySender(stored(), pieces, guard);
   }
 
   /** The same, as a read shows it. */

@@ -3,7 +3,7 @@ package io.skerry.lsm.scan;
 import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
-import io.skerry.lsm.migration.Claims;
+import io.skerry.lsm.migration.OldReplicaTags;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * Goes through the series of several scans, each with all its {@link Copies}. It reads no point.
  */
 public final class CopiesWalk {
-  /** {@link Claims} are looked up slice by slice, and a buffer walks a whole stretch for each. */
+  /**
+   * {@link OldReplicaTags} are looked up slice by slice, and a buffer walks a whole stretch for
+   * each.
+   */
   private static final int CLAIMED_STRETCH_POINTS_MAX = 1 << 13;
 
   /** Takes series. */

@@ -1,7 +1,7 @@
 package io.skerry.lsm.scan;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.lsm.migration.Claims;
+import io.skerry.lsm.migration.OldReplicaTags;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.RollupMark;
 import io.skerry.series.ScanGuard;
@@ -54,7 +54,7 @@ final class CopyJoin {
     List<List<Stretch>> bearing = new ArrayList<>(copies.values());
     if (copies.keySet().stream().anyMatch(ReplicaMarks::isClaim)) {
       // They are few among the unclaimed samples, so they need neighbours of their own.
-      bearing.add(Claims.corrections(copies, guard));
+      bearing.add(OldReplicaTags.corrections(copies, guard));
     }
     List<Parts> each = new ArrayList<>();
     for (List<Stretch> copy : bearing) {

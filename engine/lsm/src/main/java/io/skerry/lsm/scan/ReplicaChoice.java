@@ -1,7 +1,7 @@
 package io.skerry.lsm.scan;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.lsm.migration.Claims;
+import io.skerry.lsm.migration.OldReplicaTags;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.Points;
 import io.skerry.series.Selection;
@@ -39,7 +39,8 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
    * What shows in an inclusive range, of copies that have their {@link #neighbours} around it. The
    * unmarked copy is the first, and is there even if it is empty.
    *
-   * @param held a copy for each mark, and then the {@link Claims#corrections} if any is a claim
+   * @param held a copy for each mark, and then the {@link OldReplicaTags#corrections} if any is a
+   *     claim
    */
   Points join(List<Slice> marks, List<Points> held, long fromNanos, long toNanos) {
     List<Points> copies = held.subList(0, marks.size());

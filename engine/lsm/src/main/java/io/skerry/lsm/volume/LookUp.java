@@ -9,7 +9,7 @@ import io.skerry.lsm.file.TimeRuns;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.lsm.scan.Stretch;
-import io.skerry.lsm.volume.Presence.Verdict;
+import io.skerry.lsm.volume.VolumeEntry.Verdict;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.LabelSink;
 import io.skerry.series.ScanGuard;
@@ -25,16 +25,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stands in for some of a volume's files in one scan that needs only labels. It has the series that
- * those files would surely list. For the rest, its {@link Doubts} say which files must be opened.
+ * those files would surely list. For the rest, its {@link UndecidedSeries} say which files must be
+ * opened.
  */
 public final class LookUp implements SourceScan {
   /** What is asked of one file, and which of its points are gone. */
-  public record Question(Presence coding, long fromNanos, long toNanos, Erasure erasure) {}
+  public record Question(VolumeEntry coding, long fromNanos, long toNanos, Erasure erasure) {}
 
   private final ChunkWalk volume;
   private final @Nullable Question[] questions;
   private final ScanGuard guard;
-  private final Doubts doubts;
+  private final UndecidedSeries doubts;
   private final BitSet listedKeys = new BitSet();
 
   /** The runs whose verdict is known, and is the same for every series. */
@@ -58,7 +59,7 @@ public final class LookUp implements SourceScan {
     this.volume = volume;
     this.questions = questions;
     this.guard = guard;
-    doubts = new Doubts(guard);
+    doubts = new UndecidedSeries(guard);
     while (nextMetric() != null) {
       volume.visitChunks(
           0,
@@ -87,7 +88,7 @@ public final class LookUp implements SourceScan {
     return hasClaims;
   }
 
-  public Doubts doubts() {
+  public UndecidedSeries doubts() {
     return doubts;
   }
 
@@ -103,7 +104,7 @@ public final class LookUp implements SourceScan {
     boolean bySeries = false;
     // The newest files have had the fewest points deleted.
     for (int at = times.count() - 1; at >= 0 && !listed; at--) {
-      int file = Presence.fileOf(presences[at]);
+      int file = VolumeEntry.fileOf(presences[at]);
       Question asked = questions[file];
       if (asked != null) {
         TimeRanges gone = TimeRanges.NONE;

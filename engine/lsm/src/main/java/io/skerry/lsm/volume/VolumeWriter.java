@@ -27,8 +27,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds a volume: a series file in which each series has one point, a {@link Presence}, for each
- * file that holds it. Each input is first outlined as a volume of its own, and these are merged.
+ * Builds a volume: a series file in which each series has one point, a {@link VolumeEntry}, for
+ * each file that holds it. Each input is first outlined as a volume of its own, and these are
+ * merged.
  */
 public final class VolumeWriter {
   private static final int HEAP_PER_LABEL = 96;
@@ -53,7 +54,7 @@ public final class VolumeWriter {
 
   /** Adds a data file under a number, unless the writer would then need more heap than this. */
   public boolean addFile(
-      FileMerge.Input file, long series, Presence coding, int number, long heapBytesMax) {
+      FileMerge.Input file, long series, VolumeEntry coding, int number, long heapBytesMax) {
     return add(
         file,
         series,
@@ -95,9 +96,9 @@ public final class VolumeWriter {
           long[] times = presences.times();
           chunk.read(times, kept);
           for (int at = kept; at < presences.size(); at++) {
-            int number = numbers[Presence.fileOf(times[at])];
+            int number = numbers[VolumeEntry.fileOf(times[at])];
             if (number >= 0) {
-              times[kept++] = Presence.withFile(times[at], number);
+              times[kept++] = VolumeEntry.withFile(times[at], number);
             }
           }
           presences.truncate(kept);

@@ -3,14 +3,14 @@ package io.skerry.promql.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.skerry.series.Holdings;
+import io.skerry.series.ScanBuffers;
 import org.junit.jupiter.api.Test;
 
 /** What a scan holds goes only when its query would otherwise be refused memory. */
 final class HeldMemoryTest {
   private final QueryMemory memory = new QueryMemory(2000);
   private final QueryBudget budget = memory.newBudget();
-  private final Holdings holdings = new Holdings(budget, Long.MAX_VALUE);
+  private final ScanBuffers holdings = new ScanBuffers(budget, Long.MAX_VALUE);
 
   @Test
   void holdingsFillTheBudgetAndGiveWayToAnyOtherNeed() {

@@ -20,7 +20,7 @@ import io.skerry.controller.cluster.Surveys;
 import io.skerry.controller.cluster.Topics;
 import io.skerry.controller.placement.Moves;
 import io.skerry.controller.placement.Placer;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.settings.DeleteKeeper;
 import io.skerry.controller.settings.RetentionKeeper;
@@ -44,7 +44,7 @@ public final class Admin {
 
   private record Waiting(Address gateway, long startedAt) {}
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final RegionMap regions;
   private final Moves moves;
@@ -64,7 +64,7 @@ public final class Admin {
   private boolean surveying;
 
   public Admin(
-      Surroundings around,
+      ControllerContext around,
       Roster roster,
       RegionMap regions,
       Moves moves,
@@ -85,7 +85,7 @@ public final class Admin {
     this.retention = retention;
     this.splitter = splitter;
     this.settings = settings;
-    order = new ChangeOrder(around, new Rivals(around, settings), this::start);
+    order = new ChangeOrder(around, new ConflictingChanges(around, settings), this::start);
   }
 
   public void onCall(Address gateway, ControlMessage.Call call) {

@@ -2,7 +2,7 @@ package io.skerry.controller.admin;
 
 import io.skerry.base.env.Address;
 import io.skerry.control.wire.ControlMessage;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -35,16 +35,19 @@ final class ChangeOrder {
     }
   }
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final BiConsumer<Address, ControlMessage.Call> begin;
-  private final Rivals rivals;
+  private final ConflictingChanges rivals;
   private final SequencedMap<Long, Place> places = new LinkedHashMap<>();
   private final Map<Address, Long> lastBegunAt = new HashMap<>();
 
   /** Changes before this tick were another controller's. */
   private final long knownSince;
 
-  ChangeOrder(Surroundings around, Rivals rivals, BiConsumer<Address, ControlMessage.Call> begin) {
+  ChangeOrder(
+      ControllerContext around,
+      ConflictingChanges rivals,
+      BiConsumer<Address, ControlMessage.Call> begin) {
     this.rivals = rivals;
     this.around = around;
     this.begin = begin;

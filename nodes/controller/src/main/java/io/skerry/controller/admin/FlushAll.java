@@ -4,7 +4,7 @@ import io.skerry.base.cluster.RegionLayout;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.RegionMap;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.CheckpointNote;
@@ -30,7 +30,7 @@ final class FlushAll {
   /** The flush is done whether or not this controller reaches the store. */
   private static final int TICKS_FOR_NOTE = 2 * Ticks.PER_SECOND;
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final RegionMap regions;
   private final FlushNotes notes;
   private final Runnable onNoted = this::finish;
@@ -51,7 +51,10 @@ final class FlushAll {
   private boolean ended;
 
   FlushAll(
-      Surroundings around, RegionMap regions, FlushNotes notes, Consumer<List<String>> onDone) {
+      ControllerContext around,
+      RegionMap regions,
+      FlushNotes notes,
+      Consumer<List<String>> onDone) {
     this.around = around;
     this.regions = regions;
     this.notes = notes;

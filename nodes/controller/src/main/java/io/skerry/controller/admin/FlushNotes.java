@@ -1,7 +1,7 @@
 package io.skerry.controller.admin;
 
 import io.skerry.base.env.Loop;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.logclient.CheckpointNote;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,12 +16,12 @@ import org.slf4j.LoggerFactory;
 final class FlushNotes {
   private static final Logger LOG = LoggerFactory.getLogger(FlushNotes.class);
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final List<Runnable> waiting = new ArrayList<>();
   private @Nullable CheckpointNote next;
   private boolean storing;
 
-  FlushNotes(Surroundings around) {
+  FlushNotes(ControllerContext around) {
     this.around = around;
   }
 

@@ -22,7 +22,7 @@ import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.cluster.Topics;
 import io.skerry.controller.health.WaitBoard;
 import io.skerry.controller.placement.Quarantine;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.splits.SplitPolicy;
 import java.util.ArrayList;
@@ -49,7 +49,7 @@ public final class Views {
   /** A new leader may take a second to say that it serves, and looks are a second apart. */
   private static final int HAND_OVER_TICKS = 3 * Ticks.PER_SECOND;
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final RegionMap regions;
   private final WaitBoard waits;
@@ -65,7 +65,7 @@ public final class Views {
   /** By topic, the tick until which it may merely be changing its leader. */
   private final Map<Integer, Long> excusedUntil = new HashMap<>();
 
-  public Views(Surroundings around, Roster roster, RegionMap regions, WaitBoard waits) {
+  public Views(ControllerContext around, Roster roster, RegionMap regions, WaitBoard waits) {
     this.around = around;
     this.roster = roster;
     this.regions = regions;

@@ -11,7 +11,7 @@ import io.skerry.controller.placement.MoveQueue.Step;
 import io.skerry.controller.placement.MoveRation;
 import io.skerry.controller.placement.Placer;
 import io.skerry.controller.placement.Quarantine;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,7 +59,7 @@ public final class Balancer {
   private static final double HEAT_SHARE_OF_MEAN = 0.5;
   private static final int MIN_REGIONS_FOR_HEAT = 8;
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final RegionMap regions;
 
@@ -74,7 +74,11 @@ public final class Balancer {
   private boolean surveying;
 
   public Balancer(
-      Surroundings around, Roster roster, RegionMap regions, MoveQueue queue, Surveys surveys) {
+      ControllerContext around,
+      Roster roster,
+      RegionMap regions,
+      MoveQueue queue,
+      Surveys surveys) {
     this.around = around;
     this.roster = roster;
     this.regions = regions;

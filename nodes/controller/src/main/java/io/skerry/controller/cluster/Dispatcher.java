@@ -8,7 +8,7 @@ import io.skerry.control.wire.Feed;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.control.wire.RegionOrder.Lead;
 import io.skerry.control.wire.RegionReport;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.state.Change;
 import io.skerry.controller.state.Change.Placement;
 import java.util.ArrayList;
@@ -21,13 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives orders and routes from committed placements and reports, and sends what has changed. */
 public final class Dispatcher {
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final Feed routes;
   private final Set<Member> unsent = new LinkedHashSet<>();
   private long routesSent;
 
-  public Dispatcher(Surroundings around, Roster roster, Feed routes) {
+  public Dispatcher(ControllerContext around, Roster roster, Feed routes) {
     this.around = around;
     this.roster = roster;
     this.routes = routes;

@@ -9,7 +9,7 @@ import io.skerry.control.wire.ControlMessage.Heartbeat;
 import io.skerry.control.wire.Feed;
 import io.skerry.control.wire.Session;
 import io.skerry.controller.cluster.Member.Presence;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.state.Change;
 import io.skerry.controller.state.Change.NodeRecord;
@@ -38,7 +38,7 @@ public final class Roster {
   /** Long enough for a node to have heard from a log that has only just come back. */
   private static final int CUT_OFF_SECONDS = 3;
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final StateWriter writer;
   private final Feed routes;
   private final Consumer<Member> onChange;
@@ -54,7 +54,7 @@ public final class Roster {
    * @param onChange called when a node comes, goes, or changes in whether it may be given work
    */
   public Roster(
-      Surroundings around,
+      ControllerContext around,
       ControlState state,
       StateWriter writer,
       Feed routes,

@@ -1,7 +1,7 @@
 package io.skerry.controller.cluster;
 
 import io.skerry.control.wire.ControlMessage;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -13,11 +13,11 @@ public final class Surveys {
 
   private record Round(Set<Member> silent, long startedAt, Runnable onDone) {}
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final RegionMap regions;
   private final List<Round> rounds = new ArrayList<>();
 
-  public Surveys(Surroundings around, RegionMap regions) {
+  public Surveys(ControllerContext around, RegionMap regions) {
     this.around = around;
     this.regions = regions;
   }

@@ -6,7 +6,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.RollCallMessage;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Roster;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,12 +38,12 @@ final class GatewayLinks {
     int blocked;
   }
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final SlowNodes slowNodes;
   private final Map<Member, Trouble> troubles = new LinkedHashMap<>();
 
-  GatewayLinks(Surroundings around, Roster roster, SlowNodes slowNodes) {
+  GatewayLinks(ControllerContext around, Roster roster, SlowNodes slowNodes) {
     this.around = around;
     this.roster = roster;
     this.slowNodes = slowNodes;

@@ -7,7 +7,7 @@ import io.skerry.control.wire.RollCallMessage.Link;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.cluster.Topics;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -49,7 +49,7 @@ public final class LogLinks {
     int roundsInUse;
   }
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final SlowNodes slowNodes;
   private final Set<Address> complaining = new HashSet<>();
@@ -62,7 +62,7 @@ public final class LogLinks {
   private Set<Member> callers = Set.of();
   private long round;
 
-  public LogLinks(Surroundings around, Roster roster, SlowNodes slowNodes) {
+  public LogLinks(ControllerContext around, Roster roster, SlowNodes slowNodes) {
     this.around = around;
     this.roster = roster;
     this.slowNodes = slowNodes;

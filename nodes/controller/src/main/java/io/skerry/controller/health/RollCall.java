@@ -5,7 +5,7 @@ import io.skerry.base.env.Address;
 import io.skerry.control.wire.RollCallMessage;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Roster;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,7 +31,7 @@ public final class RollCall {
   private static final int ROUNDS_PER_COMPLAINT = 3;
   private static final int COMPLAINERS_PER_ROUND = 8;
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final Map<Address, Set<Address>> absentByGateway = new HashMap<>();
   private final GatewayLinks links;
@@ -41,7 +41,7 @@ public final class RollCall {
   private long round;
   private int roundsOwed;
 
-  public RollCall(Surroundings around, Roster roster, SlowNodes slowNodes) {
+  public RollCall(ControllerContext around, Roster roster, SlowNodes slowNodes) {
     this.around = around;
     this.roster = roster;
     links = new GatewayLinks(around, roster, slowNodes);

@@ -9,7 +9,7 @@ import io.skerry.control.timing.TimingMessage.Watch;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.cluster.Topics;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -50,7 +50,7 @@ public final class SlowNodes {
   private static final int VOTE_TICKS = 3 * Ticks.PER_SECOND;
   private static final int RETURN_TICKS = 4 * Ticks.PER_SECOND;
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final WaitBoard board;
   private final Suspects suspects;
@@ -71,7 +71,7 @@ public final class SlowNodes {
    * @param busy whether load explains a node's lateness, which excuses all but a slow network
    */
   public SlowNodes(
-      Surroundings around,
+      ControllerContext around,
       Roster roster,
       WaitBoard board,
       Predicate<Member> busy,

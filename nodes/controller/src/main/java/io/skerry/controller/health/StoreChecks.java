@@ -6,7 +6,7 @@ import io.skerry.control.wire.ControlMessage.StoreProbed;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.cluster.StoreHealth;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,7 +41,7 @@ public final class StoreChecks {
   /** How often a node is probed whose state is not about to change. */
   private static final int RECHECK_TICKS = 10 * Ticks.PER_SECOND;
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final Predicate<Member> busy;
   private final Consumer<Member> onChange;
@@ -52,7 +52,7 @@ public final class StoreChecks {
 
   /** A slow probe does not count against a node that is {@code busy}. */
   public StoreChecks(
-      Surroundings around, Roster roster, Predicate<Member> busy, Consumer<Member> onChange) {
+      ControllerContext around, Roster roster, Predicate<Member> busy, Consumer<Member> onChange) {
     this.around = around;
     this.roster = roster;
     this.busy = busy;

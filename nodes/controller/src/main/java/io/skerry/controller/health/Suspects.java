@@ -4,7 +4,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Roster;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,14 +38,14 @@ final class Suspects {
 
   private record Excuse(long excessMicros, long until) {}
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final Map<Member, Long> examinedUntil = new LinkedHashMap<>();
   private final Map<Address, Long> losingUntil = new HashMap<>();
   private final Map<Member, Excuse> excuses = new HashMap<>();
   private final List<Member> witnesses = new ArrayList<>();
 
-  Suspects(Surroundings around, Roster roster) {
+  Suspects(ControllerContext around, Roster roster) {
     this.around = around;
     this.roster = roster;
   }

@@ -9,7 +9,7 @@ import io.skerry.controller.cluster.Region;
 import io.skerry.controller.cluster.RegionMap;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.placement.MoveQueue.Step;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ public final class Founding {
   /** All at once, a large cluster would keep the loop busy for so long that a standby steps in. */
   private static final int PLACED_PER_TICK = 2_000;
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final RegionMap regions;
   private final MoveQueue queue;
@@ -44,7 +44,7 @@ public final class Founding {
   private long openUntil;
   private int founders;
 
-  public Founding(Surroundings around, Roster roster, RegionMap regions, MoveQueue queue) {
+  public Founding(ControllerContext around, Roster roster, RegionMap regions, MoveQueue queue) {
     this.around = around;
     this.roster = roster;
     this.regions = regions;

@@ -12,7 +12,7 @@ import io.skerry.controller.cluster.Refusals;
 import io.skerry.controller.cluster.Region;
 import io.skerry.controller.cluster.RegionMap;
 import io.skerry.controller.cluster.Roster;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.state.Change.Move;
 import io.skerry.controller.state.Change.Placement;
@@ -56,7 +56,7 @@ public final class Moves {
       long startedAtNanos,
       List<Consumer<AdminReply>> waiters) {}
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final RegionMap regions;
   private final Map<Region, Running> running = new LinkedHashMap<>();
@@ -64,7 +64,7 @@ public final class Moves {
   private final Metrics.Durations pauses;
   private final MoveRation ration;
 
-  public Moves(Surroundings around, Roster roster, RegionMap regions) {
+  public Moves(ControllerContext around, Roster roster, RegionMap regions) {
     this.around = around;
     this.roster = roster;
     this.regions = regions;

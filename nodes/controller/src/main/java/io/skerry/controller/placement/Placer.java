@@ -6,7 +6,7 @@ import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Region;
 import io.skerry.controller.cluster.RegionMap;
 import io.skerry.controller.cluster.Roster;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.state.Change.Placement;
 import java.util.List;
 import java.util.function.Predicate;
@@ -43,7 +43,7 @@ public final class Placer {
   private final double idleWeight;
   private final double mean;
 
-  public Placer(Roster roster, Surroundings around, int regions) {
+  public Placer(Roster roster, ControllerContext around, int regions) {
     this.roster = roster;
     nodes = roster.usable(Role.STORAGE);
     homes = new HomeZones(roster, around.cluster());

@@ -8,7 +8,7 @@ import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Region;
 import io.skerry.controller.cluster.RegionMap;
 import io.skerry.controller.cluster.Roster;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.state.Change.Reason;
 import java.util.ArrayList;
@@ -52,7 +52,7 @@ public final class Quarantine {
   private static final int RETRY_GROWTH = 6;
   private static final int REMEMBERED_DEATHS = 8;
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final RegionMap regions;
   private final Moves moves;
@@ -60,7 +60,7 @@ public final class Quarantine {
   private final Map<Region, Long> replayedAt = new LinkedHashMap<>();
   private final LateDeaths lateDeaths = new LateDeaths();
 
-  public Quarantine(Surroundings around, Roster roster, RegionMap regions, Moves moves) {
+  public Quarantine(ControllerContext around, Roster roster, RegionMap regions, Moves moves) {
     this.around = around;
     this.roster = roster;
     this.regions = regions;

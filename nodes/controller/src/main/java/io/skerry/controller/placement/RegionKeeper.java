@@ -6,7 +6,7 @@ import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Region;
 import io.skerry.controller.cluster.RegionMap;
 import io.skerry.controller.cluster.Roster;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.state.Change.Placement;
 import io.skerry.controller.state.Change.Reason;
@@ -36,7 +36,7 @@ public final class RegionKeeper {
   /** So that the first node of a zone to return is not given every follower at once. */
   private static final int SPREAD_TO_A_NODE_PER_SECOND = 8;
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final RegionMap regions;
   private final Moves moves;
@@ -73,7 +73,11 @@ public final class RegionKeeper {
   private boolean anyHeard;
 
   public RegionKeeper(
-      Surroundings around, Roster roster, RegionMap regions, Moves moves, IntSupplier followers) {
+      ControllerContext around,
+      Roster roster,
+      RegionMap regions,
+      Moves moves,
+      IntSupplier followers) {
     followersWanted = followers;
     followersKept = followers.getAsInt();
     this.around = around;

@@ -3,7 +3,7 @@ package io.skerry.controller.settings;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.env.Loop;
 import io.skerry.control.admin.AdminReply;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
@@ -26,7 +26,7 @@ final class AuditWriter {
 
   private static final int WAITING_BYTES_MAX = 4 << 20;
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final SettingsKeeper settings;
   private long version = -1;
   private boolean due;
@@ -34,7 +34,7 @@ final class AuditWriter {
   private boolean writing;
   private long retryAt;
 
-  AuditWriter(Surroundings around, SettingsKeeper settings) {
+  AuditWriter(ControllerContext around, SettingsKeeper settings) {
     this.around = around;
     this.settings = settings;
   }
@@ -66,7 +66,7 @@ final class AuditWriter {
     return settings.current().has(Deletes.SETTING) && !isMasked(settings.current(), around);
   }
 
-  static boolean isMasked(ClusterSettings settings, Surroundings around) {
+  static boolean isMasked(ClusterSettings settings, ControllerContext around) {
     return settings.get(AuditLog.MASKED_IN).equals(around.cluster().id());
   }
 

@@ -12,7 +12,7 @@ import io.skerry.control.wire.ControlMessage.Call;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.RegionMap;
 import io.skerry.controller.cluster.Roster;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.settings.DeleteBooks.Refusal;
 import io.skerry.series.retention.Deletes;
@@ -72,7 +72,7 @@ public final class DeleteKeeper {
     }
   }
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final RegionMap regions;
   private final SettingsKeeper settings;
@@ -109,7 +109,7 @@ public final class DeleteKeeper {
   private boolean recording;
 
   public DeleteKeeper(
-      Surroundings around,
+      ControllerContext around,
       Roster roster,
       RegionMap regions,
       SettingsKeeper settings,

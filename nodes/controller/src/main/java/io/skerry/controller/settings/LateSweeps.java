@@ -6,7 +6,7 @@ import io.skerry.control.wire.ControlMessage;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.RegionMap;
 import io.skerry.controller.cluster.Roster;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,7 +22,7 @@ final class LateSweeps {
   private static final int REGIONS_NAMED = 10;
   private static final int EAGER_TICKS = 2 * Ticks.PER_SECOND;
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final RegionMap regions;
   private final Map<Integer, Long> sweptByRegion = new HashMap<>();
@@ -33,7 +33,7 @@ final class LateSweeps {
 
   private long beganAt;
 
-  LateSweeps(Surroundings around, Roster roster, RegionMap regions) {
+  LateSweeps(ControllerContext around, Roster roster, RegionMap regions) {
     this.around = around;
     this.roster = roster;
     this.regions = regions;

@@ -7,7 +7,7 @@ import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.controller.cluster.Roster;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import io.skerry.series.retention.FormerRollups;
 import io.skerry.series.retention.Policy;
@@ -43,7 +43,7 @@ public final class RetentionKeeper {
           + " and a shorter period would later drop their history. Say which it keeps, as in"
           + " --rollup 1h:forever, or give --rollup none";
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final SettingsKeeper settings;
   private final DeleteKeeper deletes;
@@ -63,7 +63,7 @@ public final class RetentionKeeper {
   private boolean converting;
 
   public RetentionKeeper(
-      Surroundings around, Roster roster, SettingsKeeper settings, DeleteKeeper deletes) {
+      ControllerContext around, Roster roster, SettingsKeeper settings, DeleteKeeper deletes) {
     this.deletes = deletes;
     this.around = around;
     this.roster = roster;

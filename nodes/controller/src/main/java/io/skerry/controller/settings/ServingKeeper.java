@@ -5,7 +5,7 @@ import io.skerry.control.Serving;
 import io.skerry.control.SettingsLease;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Roster;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import java.util.List;
 import java.util.Optional;
@@ -13,7 +13,7 @@ import java.util.function.UnaryOperator;
 
 /** Keeps {@link Serving} in line with this controller's {@code --followers} and its roster. */
 public final class ServingKeeper {
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final SettingsKeeper settings;
   private Serving stored = Serving.SETTING.fallback();
@@ -26,7 +26,7 @@ public final class ServingKeeper {
   private boolean storing;
   private long nextAttemptAt;
 
-  public ServingKeeper(Surroundings around, Roster roster, SettingsKeeper settings) {
+  public ServingKeeper(ControllerContext around, Roster roster, SettingsKeeper settings) {
     this.around = around;
     this.roster = roster;
     this.settings = settings;

@@ -12,7 +12,7 @@ import io.skerry.control.wire.ControlMessage;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.cluster.Topics;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -84,7 +84,7 @@ public final class SettingsKeeper {
     }
   }
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final Map<String, Long> versionOfNode = new HashMap<>();
 
@@ -103,7 +103,7 @@ public final class SettingsKeeper {
   private boolean superseded;
   private boolean stopped;
 
-  public SettingsKeeper(Surroundings around, Roster roster) {
+  public SettingsKeeper(ControllerContext around, Roster roster) {
     this.around = around;
     this.roster = roster;
     holder = around.loop().random().nextLong();

@@ -10,7 +10,7 @@ import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.RegionReport;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Roster;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.series.retention.AuditLog;
@@ -48,7 +48,7 @@ final class TraceKeeper {
   /** The same for a node that is not ready, as each is for a while after its start. */
   private static final int UNREADY_PATIENCE_TICKS = 20 * Ticks.PER_SECOND;
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final SettingsKeeper settings;
   private final LateSweeps lateSweeps;
@@ -80,7 +80,8 @@ final class TraceKeeper {
   private boolean looking;
   private String lookFailure = "";
 
-  TraceKeeper(Surroundings around, Roster roster, SettingsKeeper settings, LateSweeps lateSweeps) {
+  TraceKeeper(
+      ControllerContext around, Roster roster, SettingsKeeper settings, LateSweeps lateSweeps) {
     this.lateSweeps = lateSweeps;
     this.around = around;
     this.roster = roster;

@@ -8,7 +8,7 @@ import io.skerry.controller.cluster.Region;
 import io.skerry.controller.cluster.RegionMap;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.cluster.Surveys;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,7 +35,7 @@ public final class SplitPolicy {
   private static final double HOT_SHARE_OF_MEAN_NODE = 0.25;
   private static final double HOT_TIMES_OTHER_REGIONS = 3;
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final RegionMap regions;
   private final Surveys surveys;
@@ -44,7 +44,11 @@ public final class SplitPolicy {
   private int turn;
 
   public SplitPolicy(
-      Surroundings around, Roster roster, RegionMap regions, Surveys surveys, Splitter splitter) {
+      ControllerContext around,
+      Roster roster,
+      RegionMap regions,
+      Surveys surveys,
+      Splitter splitter) {
     this.around = around;
     this.roster = roster;
     this.regions = regions;

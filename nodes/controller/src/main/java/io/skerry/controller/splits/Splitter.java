@@ -16,7 +16,7 @@ import io.skerry.controller.cluster.RegionMap;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.cluster.Surveys;
 import io.skerry.controller.cluster.Topics;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.settings.SettingsKeeper;
 import io.skerry.logclient.Checkpoint;
@@ -64,7 +64,7 @@ public final class Splitter {
 
   private record Waiter(int region, Consumer<AdminReply> onDone) {}
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final RegionMap regions;
   private final SettingsKeeper settings;
@@ -90,7 +90,7 @@ public final class Splitter {
   private boolean stopped;
 
   public Splitter(
-      Surroundings around,
+      ControllerContext around,
       Roster roster,
       RegionMap regions,
       SettingsKeeper settings,

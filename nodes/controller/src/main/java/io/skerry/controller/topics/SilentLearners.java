@@ -3,7 +3,7 @@ package io.skerry.controller.topics;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Topics;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import java.util.HashMap;
 import java.util.List;
@@ -17,11 +17,11 @@ final class SilentLearners {
 
   private record Learner(int topic, String node) {}
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Map<Learner, Long> givenUpAt = new HashMap<>();
   private Map<Learner, Long> silentSince = Map.of();
 
-  SilentLearners(Surroundings around) {
+  SilentLearners(ControllerContext around) {
     this.around = around;
   }
 

@@ -9,7 +9,7 @@ import io.skerry.control.wire.TopicStatus;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.cluster.Topics;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,7 +46,7 @@ public final class TopicKeeper {
   /** The followers of a leader that has died say so sooner. */
   private static final int REVIEWS_UNTIL_DEPOSED = 3;
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final Roster roster;
   private final long activatedAt;
 
@@ -65,7 +65,7 @@ public final class TopicKeeper {
   private final SilentLearners silent;
   private int transfersLeft;
 
-  public TopicKeeper(Surroundings around, Roster roster) {
+  public TopicKeeper(ControllerContext around, Roster roster) {
     this.around = around;
     this.roster = roster;
     leaderPlan = new LeaderPlan(roster, around.ticks(), around.liveness());

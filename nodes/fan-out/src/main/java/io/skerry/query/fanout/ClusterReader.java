@@ -45,7 +45,7 @@ public final class ClusterReader {
   final LongSupplier settingsVersion;
   final Runnable onSilence;
   final Admission admission;
-  final Confirmations confirmations;
+  final ReadIndexRounds confirmations;
   final SummaryCopies summaries;
 
   // Of reads that ask one node, several, and most regions. Streams are not timed.
@@ -76,7 +76,7 @@ public final class ClusterReader {
     loop = context.loop();
     machine = context.self().address().host();
     admission = new Admission(context);
-    confirmations = new Confirmations(context, routes, log);
+    confirmations = new ReadIndexRounds(context, routes, log);
     summaries = new SummaryCopies(context, confirmations, settings.memoryBytes() / 4);
     narrowReads = new Timing(context.metrics(), "narrow_read");
     wideReads = new Timing(context.metrics(), "wide_read");

@@ -78,8 +78,8 @@ public final class Read {
   /** Those that have rested, and wait together for a turn to be asked for again. */
   private final List<Integer> rested = new ArrayList<>();
 
-  /** The first round of {@link Confirmations} that began after this read. */
-  private long round = Confirmations.NO_ROUND;
+  /** The first round of {@link ReadIndexRounds} that began after this read. */
+  private long round = ReadIndexRounds.NO_ROUND;
 
   /** Those that can have a part in the answer. */
   private int[] wanted = {};

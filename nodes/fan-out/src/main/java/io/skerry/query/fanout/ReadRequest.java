@@ -2,10 +2,10 @@ package io.skerry.query.fanout;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.query.protocol.CandidateRegions;
 import io.skerry.query.protocol.ReadClient;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.Sought;
-import io.skerry.query.protocol.Whereabouts;
 import java.util.List;
 
 /**
@@ -37,7 +37,7 @@ public record ReadRequest(
   public static ReadRequest of(ReadTask task, ClusterSpec cluster, boolean fromFollowers) {
     byte[] coded = ReadTask.CODEC.encode(task);
     ReadTask.checkSize(coded.length);
-    Whereabouts where = Whereabouts.of(task.filters(), cluster);
+    CandidateRegions where = CandidateRegions.of(task.filters(), cluster);
     boolean splitsSeries = task instanceof ReadTask.StreamPoints;
     boolean streaming =
         splitsSeries || task instanceof ReadTask.ListSeries || task instanceof ReadTask.CountSeries;

@@ -72,7 +72,7 @@ final class SummaryCopies {
     }
   }
 
-  private final Confirmations confirmations;
+  private final ReadIndexRounds confirmations;
 
   private final Metrics.Gauge bytesGauge;
   private final int bitsPerRegion;
@@ -80,7 +80,7 @@ final class SummaryCopies {
   private final Map<Integer, Block> blocks = new HashMap<>();
 
   /** Half of {@code bytesMax} is left for regions that splits add. Further ones get no copy. */
-  SummaryCopies(NodeContext context, Confirmations confirmations, long bytesMax) {
+  SummaryCopies(NodeContext context, ReadIndexRounds confirmations, long bytesMax) {
     this.confirmations = confirmations;
 
     long words = bytesMax / Long.BYTES;
@@ -144,6 +144,6 @@ final class SummaryCopies {
   }
 
   private boolean serve(List<Sought> sought, long round) {
-    return round != Confirmations.NO_ROUND && !sought.isEmpty();
+    return round != ReadIndexRounds.NO_ROUND && !sought.isEmpty();
   }
 }

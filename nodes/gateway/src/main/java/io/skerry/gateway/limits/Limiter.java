@@ -34,7 +34,7 @@ public final class Limiter {
   private final GatewayNode gateway;
   private final Ledger ledger;
   private final SeriesChecks checks;
-  private final Claims claims;
+  private final PendingSeries claims;
   private final GrowthSampler sampler;
 
   public Limiter(NodeContext context, GatewayNode gateway, List<String> tokens) {
@@ -45,7 +45,7 @@ public final class Limiter {
     Network.Channel<SeriesMessage> channel =
         context.network().open(SeriesMessage.PROTOCOL, this::receive);
     checks = new SeriesChecks(context, gateway, channel);
-    claims = new Claims(loop, channel);
+    claims = new PendingSeries(loop, channel);
     sampler = new GrowthSampler(loop, gateway, channel, this::grow);
   }
 
@@ -234,7 +234,7 @@ public final class Limiter {
     /** The rows, if the sampler has yet to see them. A checked write needs no sampling. */
     private @Nullable RoutedRows unsampled;
 
-    Claims.@Nullable Claim claim;
+    PendingSeries.@Nullable Claim claim;
 
     Charged(Account account, RoutedRows rows, Sender sender) {
       this.account = account;

@@ -52,7 +52,7 @@ final class SeriesChecks {
     private final String host;
     private final Consumer<Check> onDone;
     private final Map<Address, Question> unanswered = new LinkedHashMap<>();
-    private final Map<Address, Claims.Share> withNewSeries = new LinkedHashMap<>();
+    private final Map<Address, PendingSeries.Share> withNewSeries = new LinkedHashMap<>();
     private final Loop.Timer deadline = loop.after(DEADLINE, this::finish);
     private final long bytes;
     private SeriesMessage.@Nullable Counted example;
@@ -100,13 +100,13 @@ final class SeriesChecks {
     /** The write without its new series. */
     KnownRows knownRows() {
       KnownRows known = new KnownRows(rows);
-      for (Claims.Share share : withNewSeries.values()) {
+      for (PendingSeries.Share share : withNewSeries.values()) {
         known.markNew(new SeriesHashes.Reader(share.rows()), share.newFields());
       }
       return known;
     }
 
-    Map<Address, Claims.Share> shares() {
+    Map<Address, PendingSeries.Share> shares() {
       return withNewSeries;
     }
 
@@ -154,7 +154,7 @@ final class SeriesChecks {
       if (counted.newSeries() > 0) {
         BitSet newFields = BitSet.valueOf(counted.newFields());
         withNewSeries.put(
-            from, new Claims.Share(question.hashes.rows(), newFields, counted.newSeries()));
+            from, new PendingSeries.Share(question.hashes.rows(), newFields, counted.newSeries()));
         unsure |= counted.unsure();
         newSeries += counted.newSeries();
         example = example == null || example.newSeries() < counted.newSeries() ? counted : example;

@@ -1,8 +1,8 @@
 package io.skerry.log.raft;
 
-import io.skerry.log.state.Graft;
 import io.skerry.log.state.Patchwork;
 import io.skerry.log.state.Position;
+import io.skerry.log.state.SalvagedState;
 import io.skerry.log.store.RegionIndex;
 import io.skerry.log.store.Remnant;
 import io.skerry.log.store.TopicLog;
@@ -42,7 +42,7 @@ final class Salvage {
   private final Map<String, Pull> pulls = new TreeMap<>();
   private final Replica replica;
   private final TopicLog log;
-  private @Nullable Graft graft;
+  private @Nullable SalvagedState graft;
   private int copying;
   private boolean keeping;
   private boolean copyFailed;
@@ -144,7 +144,7 @@ final class Salvage {
     List<List<Patchwork.Piece>> copies = new ArrayList<>();
     copies.add(log.remnant().orElseThrow().pieces());
     others.forEach(pull -> copies.add(pull.pieces));
-    Graft begun = Remnant.of(copies).graftOn(log);
+    SalvagedState begun = Remnant.of(copies).graftOn(log);
     graft = begun;
     copy(begun.runs());
   }
@@ -161,9 +161,9 @@ final class Salvage {
     return !copying() && !(copyFailed && mustSucceed);
   }
 
-  private void copy(List<Graft.Run> runs) {
+  private void copy(List<SalvagedState.Run> runs) {
     copyFailed = false;
-    for (Graft.Run run : runs) {
+    for (SalvagedState.Run run : runs) {
       RegionIndex region = Objects.requireNonNull(log.region(run.region()));
       copying++;
       replica.host().store().keepCopy(region, run.from(), run.entries().slice(), this::onCopied);

@@ -6,9 +6,9 @@ import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
 import io.skerry.base.format.Since;
 import io.skerry.log.state.Entry;
-import io.skerry.log.state.Graft;
 import io.skerry.log.state.Patchwork;
 import io.skerry.log.state.Position;
+import io.skerry.log.state.SalvagedState;
 import io.skerry.log.state.Snapshot;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -64,23 +64,25 @@ public record Remnant(Position last, List<Entry> entries, @Since(5) List<Long> i
   }
 
   /** The state that a log comes to with these entries, after its own that they do not replace. */
-  public Graft graftOn(TopicLog log) {
+  public SalvagedState graftOn(TopicLog log) {
     Patchwork patchwork = new Patchwork(List.of(pieces()));
     long agreed = log.committed();
     while (agreed < log.lastIndex() && patchwork.admits(log.positionAt(agreed + 1))) {
       agreed++;
     }
-    return new Graft(log.projectedTo(agreed).snapshot(), regionsOf(log), patchwork.pieces());
+    return new SalvagedState(
+        log.projectedTo(agreed).snapshot(), regionsOf(log), patchwork.pieces());
   }
 
   /** The records that a log's remnant has, and the log has since committed from a peer's. */
-  public static List<Graft.Run> runsCommittedBy(TopicLog log, ClusterSpec cluster) {
+  public static List<SalvagedState.Run> runsCommittedBy(TopicLog log, ClusterSpec cluster) {
     List<Patchwork.Piece> pieces = log.remnant.map(Remnant::pieces).orElse(List.of());
     Snapshot committed = log.state().snapshot();
     if (pieces.stream().noneMatch(piece -> committed.commits(piece.position()))) {
       return List.of();
     }
-    Graft graft = new Graft(Snapshot.initial(cluster, log.topic()), regionsOf(log), pieces);
+    SalvagedState graft =
+        new SalvagedState(Snapshot.initial(cluster, log.topic()), regionsOf(log), pieces);
     graft.keepThoseStoredBy(log.state());
     return graft.runs();
   }

@@ -4,7 +4,7 @@ import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.Disk;
-import io.skerry.log.state.Graft;
+import io.skerry.log.state.SalvagedState;
 import io.skerry.logclient.RegionState;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,9 +20,10 @@ public final class UnflushedEntries {
   private final Disk disk;
   private final RegionIndex index;
   private final RegionState state;
-  private final List<Graft.Run> behindDamage;
+  private final List<SalvagedState.Run> behindDamage;
 
-  private UnflushedEntries(Disk disk, RegionIndex index, RegionState state, List<Graft.Run> runs) {
+  private UnflushedEntries(
+      Disk disk, RegionIndex index, RegionState state, List<SalvagedState.Run> runs) {
     this.disk = disk;
     this.index = index;
     this.state = state;
@@ -36,9 +37,10 @@ public final class UnflushedEntries {
   public static List<UnflushedEntries> load(Disk disk, ClusterSpec cluster) throws IOException {
     List<UnflushedEntries> regions = new ArrayList<>();
     for (TopicLog log : DiskContents.load(disk, cluster, LogSettings.defaults()).topics.values()) {
-      Optional<Graft> graft = log.remnant().map(it -> it.graftOn(log));
-      log.commit(graft.map(Graft::baseIndex).orElse(log.lastIndex()), TopicLog.Listener.NONE);
-      List<Graft.Run> runs = graft.map(Graft::runs).orElse(List.of());
+      Optional<SalvagedState> graft = log.remnant().map(it -> it.graftOn(log));
+      log.commit(
+          graft.map(SalvagedState::baseIndex).orElse(log.lastIndex()), TopicLog.Listener.NONE);
+      List<SalvagedState.Run> runs = graft.map(SalvagedState::runs).orElse(List.of());
       for (RegionIndex index : log.regions()) {
         regions.add(new UnflushedEntries(disk, index, log.state().region(index.region()), runs));
       }

@@ -4,8 +4,8 @@ import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.FileLabels;
+import io.skerry.query.protocol.CandidateRegions;
 import io.skerry.query.protocol.ReadTask;
-import io.skerry.query.protocol.Whereabouts;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletes.Delete;
@@ -59,7 +59,7 @@ final class AuditedDeletes {
 
   private Delete withReach(Delete delete) {
     var filters = delete.deletion().compile().stream().map(ReadTask.Filter::of).toList();
-    Deletes.Reach reach = Whereabouts.reachOf(filters, cluster);
+    Deletes.Reach reach = CandidateRegions.reachOf(filters, cluster);
     return new Delete(
         delete.id(), delete.callId(), delete.startedAtMillis(), delete.deletion(), reach);
   }

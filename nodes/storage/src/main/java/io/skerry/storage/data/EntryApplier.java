@@ -29,12 +29,12 @@ public final class EntryApplier {
   private final int region;
   private final Services services;
   private final RegionTable table;
-  private final KnownNumbers numbers;
+  private final KeyDictionaryReader numbers;
   private final RegionBuffers buffers;
   private final RegionChanges changes;
   private final BooleanSupplier hasBase;
   private final EntryQueue queue;
-  private Marks marks;
+  private ResendWatermarks marks;
   private Spellings spellings;
   private boolean freezesAfterEntry;
 
@@ -51,11 +51,11 @@ public final class EntryApplier {
     hasBase = () -> !data.awaitsParent();
     queue =
         new EntryQueue(services, entry -> applyWhole(partOf(entry)), LargeEntry::new, onProgress);
-    marks = new Marks(data.manifest().marks());
+    marks = new ResendWatermarks(data.manifest().marks());
     spellings = new Spellings(data.manifest().spellings(), services.namesKeptApart());
   }
 
-  Marks marks() {
+  ResendWatermarks marks() {
     return marks;
   }
 
@@ -309,7 +309,7 @@ public final class EntryApplier {
   /** Forgets the entries after a manifest. The log still has them. */
   void restartAt(Manifest manifest) {
     queue.clear();
-    marks = new Marks(manifest.marks());
+    marks = new ResendWatermarks(manifest.marks());
     spellings = new Spellings(manifest.spellings(), services.namesKeptApart());
   }
 }

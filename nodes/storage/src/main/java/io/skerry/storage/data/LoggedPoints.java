@@ -46,9 +46,9 @@ public final class LoggedPoints {
   private record Lender(Manifest manifest, Optional<SeriesTable> table) {}
 
   private final Digests hasher = new Digests(0);
-  private KnownNumbers numbers = new KnownNumbers(hasher);
+  private KeyDictionaryReader numbers = new KeyDictionaryReader(hasher);
   private final PartEntry part = new PartEntry();
-  private final Marks marks;
+  private final ResendWatermarks marks;
   private final Consumer<BufferSnapshot> sink;
   private final FileStore files;
   private final Manifest latest;
@@ -90,7 +90,7 @@ public final class LoggedPoints {
     latest = Manifest.loadIfStored(store, region, newest);
     spellings = new Spellings(latest.spellings(), _ -> {});
     Manifest manifest = Manifest.loadIfStored(store, region, checkpoint);
-    marks = new Marks(manifest.marks());
+    marks = new ResendWatermarks(manifest.marks());
     Optional<SeriesTable> own = manifest.loadTable(store, hasher, _ -> {});
     own.ifPresent(table -> numbers.loadTable(table, manifest.table().orElseThrow().state()));
     if (own.isEmpty() && checkpoint.version() > 0) {
@@ -107,7 +107,7 @@ public final class LoggedPoints {
   /** Takes a lender's numbers if the entry names them, or their checksum. Says whether it does. */
   private boolean borrowFrom(Lender lender) {
     if (!part.usesTable()) {
-      KnownNumbers provisional = new KnownNumbers(hasher);
+      KeyDictionaryReader provisional = new KeyDictionaryReader(hasher);
       provisional.load(lender.manifest.definitions());
       numbers = provisional.endBefore(part) ? numbers : provisional;
       return !numbers.endBefore(part);

@@ -165,7 +165,7 @@ public final class RegionBuffers {
       frozenBytes += live.bytes();
     }
     // Only now have the spellings heard of all of its rows.
-    KnownNumbers numbers = table.numbers();
+    KeyDictionaryReader numbers = table.numbers();
     var ending = new FrozenEntries.Ending(marks, numbers.save(), table.stored(), spellings.save());
     frozen.add(new FrozenEntries(live, null, applied, ranked, numbers.tableState(), ending));
     table.markPaid();

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class RegionTable {
   private final Services services;
   private final Supplier<Manifest> manifest;
-  private final KnownNumbers numbers;
+  private final KeyDictionaryReader numbers;
   private final Set<String> unsoundObjects = ConcurrentHashMap.newKeySet();
   private long definitionBytes;
   private long bytes;
@@ -38,10 +38,10 @@ public final class RegionTable {
   RegionTable(Services services, Supplier<Manifest> manifest) {
     this.services = services;
     this.manifest = manifest;
-    numbers = new KnownNumbers(services.hasher());
+    numbers = new KeyDictionaryReader(services.hasher());
   }
 
-  KnownNumbers numbers() {
+  KeyDictionaryReader numbers() {
     return numbers;
   }
 

@@ -12,10 +12,10 @@ import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Volume;
 import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.storage.data.FrozenEntries;
-import io.skerry.storage.data.Marks;
 import io.skerry.storage.data.RegionData;
+import io.skerry.storage.data.ResendWatermarks;
 import io.skerry.storage.data.Stage;
-import io.skerry.storage.intake.Intake;
+import io.skerry.storage.intake.RegionWritePath;
 import io.skerry.storage.manifest.FileList;
 import io.skerry.storage.manifest.FileSet;
 import io.skerry.storage.manifest.Manifest;
@@ -50,7 +50,7 @@ public final class Checkpointer {
   private final int region;
   private final RegionData data;
   private final Log.RegionWriter writer;
-  private final Intake intake;
+  private final RegionWritePath intake;
   private final Milestones lifecycle;
   private final Services services;
   private final FileWorkers workers;
@@ -75,7 +75,7 @@ public final class Checkpointer {
       int region,
       RegionData data,
       Log.RegionWriter writer,
-      Intake intake,
+      RegionWritePath intake,
       Milestones lifecycle,
       Services services,
       FileWorkers workers) {
@@ -332,7 +332,7 @@ public final class Checkpointer {
     if (draft.changed() || objects.awaitManifest() || sealed != data.checkpoint().sealed()) {
       boolean forgets = mayForgetMarks(next.sequence(), sealed);
       save(
-          forgets ? next.withMarks(Marks.newestOnly(next.marks())) : next,
+          forgets ? next.withMarks(ResendWatermarks.newestOnly(next.marks())) : next,
           draft.withRewrite(),
           sealed);
     }

@@ -89,8 +89,8 @@ public final class Arrival {
     return late;
   }
 
-  /** A part's log entry, valid until the next call. See {@link Numbers#write}. */
-  Slice encode(int part, Numbers numbers, int nextNumbering) {
+  /** A part's log entry, valid until the next call. See {@link KeyDictionaryWriter#write}. */
+  Slice encode(int part, KeyDictionaryWriter numbers, int nextNumbering) {
     definitions.reset();
     rows.reset();
     entry.reset();

@@ -5,7 +5,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.logclient.Log;
 import io.skerry.storage.data.RegionBuffers;
 import io.skerry.storage.files.FlushOutlook;
-import io.skerry.storage.intake.Intake;
+import io.skerry.storage.intake.RegionWritePath;
 import io.skerry.storage.region.Leader;
 import io.skerry.storage.services.Lineage;
 import io.skerry.storage.services.MemoryBudget;
@@ -157,7 +157,7 @@ final class HotRegions {
       region = new Hot();
       hot.put(leader, region);
     }
-    Intake intake = leader.intake();
+    RegionWritePath intake = leader.intake();
     if (region != null) {
       judge(region, leader, bytes, slowed);
     }
@@ -200,7 +200,7 @@ final class HotRegions {
   }
 
   private void judge(Hot region, Leader leader, long bytes, boolean slowed) {
-    Intake intake = leader.intake();
+    RegionWritePath intake = leader.intake();
     long now = loop.nowNanos();
     if (slowed && !region.slowed) {
       region.leastBytes = bytes;
@@ -224,7 +224,7 @@ final class HotRegions {
     return region.slowed && bytes - region.leastBytes > memory.slowedGrowthBytes();
   }
 
-  private static void startPeriod(Hot region, Intake intake, long bufferBytes, long now) {
+  private static void startPeriod(Hot region, RegionWritePath intake, long bufferBytes, long now) {
     region.periodStartNanos = now;
     region.periodStartBytes = intake.addedBytes();
     region.periodStartBufferBytes = bufferBytes;
@@ -234,7 +234,8 @@ final class HotRegions {
    * Halves the rate that makes a sender heavy, until the slowed region's own has halved, and again
    * if it keeps growing. A flood that comes later than the first measurement raises it again.
    */
-  private void measure(Hot region, Intake intake, long bufferBytes, boolean full, long now) {
+  private void measure(
+      Hot region, RegionWritePath intake, long bufferBytes, boolean full, long now) {
     long nanos = now - region.periodStartNanos;
     long bytes = intake.addedBytes() - region.periodStartBytes;
     boolean flood = nanos > 0 && bufferBytes - region.periodStartBufferBytes > memory.floodBytes();

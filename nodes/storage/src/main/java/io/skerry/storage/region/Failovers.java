@@ -23,19 +23,19 @@ public final class Failovers {
   private static final long OTHERS_NANOS = 500_000_000;
 
   private final Loop loop;
-  private final Vouching vouching;
+  private final ActiveGatewayCheck vouching;
   private final Set<Region> claimed = new LinkedHashSet<>();
   private int underWay;
   private long beganNanos;
   private long othersDoneNanos;
 
-  public Failovers(Loop loop, Vouching vouching) {
+  public Failovers(Loop loop, ActiveGatewayCheck vouching) {
     this.loop = loop;
     this.vouching = vouching;
     othersDoneNanos = loop.nowNanos();
   }
 
-  Vouching vouching() {
+  ActiveGatewayCheck vouching() {
     return vouching;
   }
 

@@ -6,7 +6,7 @@ import io.skerry.logclient.RegionState;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.data.Stage;
 import io.skerry.storage.files.Checkpointer;
-import io.skerry.storage.intake.Intake;
+import io.skerry.storage.intake.RegionWritePath;
 import io.skerry.storage.services.Services;
 import io.skerry.write.WriteMessage;
 import java.util.Set;
@@ -19,7 +19,7 @@ public final class Leader implements Role {
   private final Log.RegionWriter writer;
   private final Role.Claiming claim;
 
-  private final Intake intake;
+  private final RegionWritePath intake;
   private final Checkpointer checkpointer;
   private final Lifecycle lifecycle;
   private final Workers workers;
@@ -56,7 +56,7 @@ public final class Leader implements Role {
     writer = won.writer();
 
     intake =
-        new Intake(
+        new RegionWritePath(
             region,
             data,
             writer,
@@ -115,7 +115,7 @@ public final class Leader implements Role {
     return claim;
   }
 
-  public Intake intake() {
+  public RegionWritePath intake() {
     return intake;
   }
 
@@ -166,7 +166,7 @@ public final class Leader implements Role {
     return pauseNanos;
   }
 
-  /** Takes these gateways' writes without the manifest. See {@link Vouching}. */
+  /** Takes these gateways' writes without the manifest. See {@link ActiveGatewayCheck}. */
   void openTo(Set<GatewayIdentity> vouched, long nowNanos) {
     pauseNanos = openedEarly ? pauseNanos : nowNanos - claim.sinceNanos();
     openedEarly = true;

@@ -82,7 +82,9 @@ public final class Lifecycle implements Milestones {
     takeWrites();
   }
 
-  /** The manifest is not loaded yet, and these gateways need none. See {@link Vouching}. */
+  /**
+   * The manifest is not loaded yet, and these gateways need none. See {@link ActiveGatewayCheck}.
+   */
   void openTo(Set<GatewayIdentity> vouched) {
     Invariant.check(stage.equals(new Stage.Opening(false)), "a sealed region takes no writes");
     leader.intake().vouchFor(vouched);

@@ -10,7 +10,7 @@ import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
 import io.skerry.lsm.SeriesTable;
 import io.skerry.storage.data.RegionData;
-import io.skerry.storage.intake.Intake;
+import io.skerry.storage.intake.RegionWritePath;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.region.Role.Loading.Step;
 import io.skerry.storage.services.LocalFile;
@@ -709,7 +709,7 @@ public final class Region {
 
   /** A leader closes its writer when it ends, so during these calls the role is that leader. */
   private final class WriterEvents implements Log.WriterListener {
-    private @Nullable Intake intake;
+    private @Nullable RegionWritePath intake;
 
     @Override
     public void onCommitted(long sequence, Slice entry, boolean receiptSent) {
@@ -723,7 +723,7 @@ public final class Region {
       afterCommit(intake, sequence);
     }
 
-    private void afterCommit(Intake intake, long sequence) {
+    private void afterCommit(RegionWritePath intake, long sequence) {
       if (intake.behind()) {
         replayer.proceed();
       } else if (data.buffers().frozenThrough() == sequence) {

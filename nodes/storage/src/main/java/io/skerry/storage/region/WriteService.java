@@ -9,7 +9,7 @@ import io.skerry.logclient.ReceiptRecords;
 import io.skerry.logclient.Recipient;
 import io.skerry.storage.intake.Arrival;
 import io.skerry.storage.intake.Gateways;
-import io.skerry.storage.intake.Intake;
+import io.skerry.storage.intake.RegionWritePath;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
 import io.skerry.storage.services.StorageMetrics;
@@ -31,7 +31,7 @@ public final class WriteService {
 
   private final NodeContext context;
   private final Regions regions;
-  private @Nullable Intake[] intakes;
+  private @Nullable RegionWritePath[] intakes;
   private final StorageMetrics metrics;
   private final Gateways gateways;
   private final Runnable onFirstFrame;
@@ -50,7 +50,7 @@ public final class WriteService {
     memory = services.memory();
     log = services.log();
     arrival = new Arrival(services.hasher());
-    intakes = new Intake[context.cluster().regions()];
+    intakes = new RegionWritePath[context.cluster().regions()];
     this.regions = regions;
     this.onFirstFrame = onFirstFrame;
     gateways =
@@ -66,7 +66,7 @@ public final class WriteService {
   }
 
   /** Sends a region's parts to an open leader's intake, or with null back to their gateways. */
-  void route(int region, @Nullable Intake intake) {
+  void route(int region, @Nullable RegionWritePath intake) {
     if (region >= intakes.length) {
       intakes = Arrays.copyOf(intakes, 2 * region);
     }
@@ -96,7 +96,7 @@ public final class WriteService {
     ReceiptRecords parts = new ReceiptRecords();
     try {
       for (parts.reset(askedAbout); parts.next(); ) {
-        Intake intake = intakeOf(parts.region());
+        RegionWritePath intake = intakeOf(parts.region());
         if (intake == null) {
           gateway.tell(regions.redirection(parts.region(), gateway));
         } else {
@@ -130,16 +130,16 @@ public final class WriteService {
       return;
     }
     NumberedFrameReader parts = arrival.parts();
-    @Nullable Intake[] byPart = new Intake[parts.parts()];
+    @Nullable RegionWritePath[] byPart = new RegionWritePath[parts.parts()];
     for (int part = 0; part < byPart.length; part++) {
       byPart[part] = intakeOf(parts.region(part));
     }
-    warmed = Intake.warm(byPart, frame.slot());
+    warmed = RegionWritePath.warm(byPart, frame.slot());
     for (int part = 0, warmUntil = 0; part < byPart.length; part++) {
       if (part == warmUntil) {
         warmUntil = warmTexts(byPart, part);
       }
-      Intake intake = byPart[part];
+      RegionWritePath intake = byPart[part];
       if (intake == null) {
         metrics.partsDropped.increment();
         session.tell(regions.redirection(parts.region(part), session));
@@ -153,19 +153,19 @@ public final class WriteService {
   }
 
   /** Warms as many parts from the first as the processor's cache keeps, and returns their end. */
-  private int warmTexts(@Nullable Intake[] byPart, int first) {
+  private int warmTexts(@Nullable RegionWritePath[] byPart, int first) {
     int end = first;
     int texts = 0;
     while (end < byPart.length && texts < TEXTS_WARMED_TOGETHER) {
       texts += arrival.parts().spelledTexts(end++);
     }
     if (texts > 1) {
-      warmed += Intake.warmTexts(byPart, arrival.parts(), first, end);
+      warmed += RegionWritePath.warmTexts(byPart, arrival.parts(), first, end);
     }
     return end;
   }
 
-  private @Nullable Intake intakeOf(int region) {
+  private @Nullable RegionWritePath intakeOf(int region) {
     return region >= 0 && region < intakes.length ? intakes[region] : null;
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The log may hold a part twice, since a new leader logs parts before it has replayed its
  * predecessor's. Marks are a pure function of the log, so every reader skips the same copies.
  */
-public final class Marks {
+public final class ResendWatermarks {
   /** A slot's generations form a list, newest first, that is nearly always one long. */
   private static final class Link {
     final long generation;
@@ -27,7 +27,7 @@ public final class Marks {
 
   private @Nullable Link[] bySlot = new Link[0];
 
-  Marks(List<Mark> marks) {
+  ResendWatermarks(List<Mark> marks) {
     marks.forEach(mark -> advance(mark.slot(), mark.generation(), mark.sequence()));
   }
 

@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** What the other nodes tell a standby of an active controller that it does not hear itself. */
-final class Hearsay {
+final class ControllerSightings {
   /** A node's word counts for this long, and one that starts has this long to join. */
   private static final int MEMORY_TICKS = 2 * Ticks.PER_SECOND;
 
@@ -17,7 +17,7 @@ final class Hearsay {
   private long confirmedUntil;
   private long deniedUntil;
 
-  Hearsay(Ticks ticks, long epoch) {
+  ControllerSightings(Ticks ticks, long epoch) {
     this.ticks = ticks;
     this.epoch = epoch;
   }

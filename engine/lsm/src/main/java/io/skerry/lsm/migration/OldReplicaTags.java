@@ -27,7 +27,7 @@ import java.util.stream.LongStream;
  * and in their replicas' copies. A file does not know the order of its writes, so flushes and
  * merges give such a claim a text that is not empty.
  */
-public final class Claims {
+public final class OldReplicaTags {
   private static final byte[] OVERRULED = {'-'};
 
   private final List<Stretch> unmarked;
@@ -35,7 +35,7 @@ public final class Claims {
   private final WriteContests order;
   private final ScanGuard guard;
 
-  private Claims(
+  private OldReplicaTags(
       List<Stretch> unmarked,
       Map<Slice, List<Stretch>> byMark,
       WriteContests order,
@@ -53,7 +53,7 @@ public final class Claims {
       Map<Slice, List<Stretch>> stored = new TreeMap<>(byMark);
       stored.keySet().removeIf(mark -> !ReplicaMarks.isClaim(mark));
       var claims =
-          new Claims(
+          new OldReplicaTags(
               byMark.firstEntry().getValue(), stored, new WriteContests(pieces, guard), guard);
       byMark.put(Slice.EMPTY, claims.unclaimed());
       stored.keySet().forEach(mark -> byMark.put(mark, claims.claimedBy(mark)));

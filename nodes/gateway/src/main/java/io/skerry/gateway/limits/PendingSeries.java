@@ -15,7 +15,7 @@ import java.util.function.LongConsumer;
  * The new series of writes that are on their way. Several writes may carry one series, through any
  * gateways, so what a stored write is charged is for the leaders to say.
  */
-final class Claims {
+final class PendingSeries {
   /** The rows that one leader was asked about, and what it called new among them. */
   record Share(Slice rows, BitSet newFields, int newSeries) {}
 
@@ -64,7 +64,7 @@ final class Claims {
   private long nextId;
   private long heldBytes;
 
-  Claims(Loop loop, Network.Channel<SeriesMessage> channel) {
+  PendingSeries(Loop loop, Network.Channel<SeriesMessage> channel) {
     this.loop = loop;
     this.channel = channel;
     // So that an answer to this gateway's last process matches nothing.

@@ -8,14 +8,14 @@ import java.util.BitSet;
 import java.util.List;
 
 /** The series of a {@link LookUp} that only their files can decide. */
-public final class Doubts {
+public final class UndecidedSeries {
   /** With more values than this, a label is not worth narrowing a scan by. */
   private static final int VALUES_MAX = 256;
 
   private final BitSet files = new BitSet();
   private final CommonLabels labels;
 
-  Doubts(ScanGuard guard) {
+  UndecidedSeries(ScanGuard guard) {
     labels = new CommonLabels(VALUES_MAX, guard);
   }
 

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 
-class IntakeTest {
+class PartialFramesTest {
   private long nowNanos = System.nanoTime();
-  private final Intake intake = new Intake(100, () -> nowNanos);
+  private final PartialFrames intake = new PartialFrames(100, () -> nowNanos);
 
   /** As a connection does, it reads the first byte at once. */
   private Frame begin(int length) {

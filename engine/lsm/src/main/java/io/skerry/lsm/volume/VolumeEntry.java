@@ -17,7 +17,7 @@ import io.skerry.series.retention.TimeRanges;
  * @param minNanos the file's first time
  * @param maxNanos its last
  */
-public record Presence(long minNanos, long maxNanos) {
+public record VolumeEntry(long minNanos, long maxNanos) {
   private static final int GAP_BITS = 7;
   private static final int STEP_BITS = 12;
   private static final int STEPS = (1 << STEP_BITS) - 1;

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An acknowledgement waits for the commit alone. While the region is replaying, or has no room,
  * entries are not applied as they commit but later, and reads wait for that instead.
  */
-public final class Intake {
+public final class RegionWritePath {
   // For each gateway slot, what this epoch knows of the newest generation that it has seen there.
   private static final int GENERATION = 0;
   private static final int LOGGED_CUT = 1;
@@ -55,7 +55,7 @@ public final class Intake {
   private final Supplier<HotKey> hotKeys;
   private long[] streams = {};
 
-  private final Numbers numbers;
+  private final KeyDictionaryWriter numbers;
   private final Loop loop;
   private final FormatLevel formats;
   private final long claim;
@@ -88,7 +88,7 @@ public final class Intake {
   private @Nullable Runnable onAllCommitted;
 
   /** Takes writes after {@code inherited}, the last entry of the earlier epochs. */
-  public Intake(
+  public RegionWritePath(
       int region,
       RegionData data,
       Log.RegionWriter writer,
@@ -105,7 +105,7 @@ public final class Intake {
     loop = services.loop();
     formats = services.context().formats();
     claim = Owner.of(services.context()).claimOf(writer.epoch());
-    numbers = new Numbers(services, inherited > 0);
+    numbers = new KeyDictionaryWriter(services, inherited > 0);
     metrics = services.metrics();
     scratchEntry = services.scratchEntry();
     logged = inherited;
@@ -199,15 +199,15 @@ public final class Intake {
    *
    * @return a sum of what was read, which the caller must keep so that the reads are not dropped
    */
-  public static long warm(@Nullable Intake[] byPart, int slot) {
+  public static long warm(@Nullable RegionWritePath[] byPart, int slot) {
     long sum = 0;
-    @Nullable Numbers[] numbers = new Numbers[byPart.length];
-    for (Intake intake : byPart) {
+    @Nullable KeyDictionaryWriter[] numbers = new KeyDictionaryWriter[byPart.length];
+    for (RegionWritePath intake : byPart) {
       sum += intake == null ? 0 : intake.logged + intake.writtenBytes;
     }
     int stream = slot * LONGS_PER_SLOT;
     for (int part = 0; part < byPart.length; part++) {
-      Intake intake = byPart[part];
+      RegionWritePath intake = byPart[part];
       if (intake != null) {
         numbers[part] = intake.numbers;
         long[] streams = intake.streams;
@@ -215,16 +215,16 @@ public final class Intake {
         sum += intake.writer.touch();
       }
     }
-    return sum + Numbers.warm(numbers);
+    return sum + KeyDictionaryWriter.warm(numbers);
   }
 
   /** The same for the look-ups of the texts that some of the frame's parts spell out. */
   public static long warmTexts(
-      @Nullable Intake[] byPart, NumberedFrameReader parts, int firstPart, int endPart) {
+      @Nullable RegionWritePath[] byPart, NumberedFrameReader parts, int firstPart, int endPart) {
     long sum = 0;
     for (int step = 0; step < Numbering.TOUCH_STEPS; step++) {
       for (int part = firstPart; part < endPart; part++) {
-        Intake intake = byPart[part];
+        RegionWritePath intake = byPart[part];
         if (intake != null && parts.spelledTexts(part) > 0) {
           sum += intake.numbers.touchTexts(parts, part, step);
         }

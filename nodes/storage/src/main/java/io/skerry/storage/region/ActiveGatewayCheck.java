@@ -21,7 +21,7 @@ import java.util.Set;
  * if it names a process as the newest after a claim was won, the claim's checkpoint knows of no
  * later one. An answer to a question from before the claim proves nothing.
  */
-public final class Vouching {
+public final class ActiveGatewayCheck {
   private static final Duration REPEAT = Duration.ofMillis(100);
 
   private final Loop loop;
@@ -37,7 +37,7 @@ public final class Vouching {
   private boolean askScheduled;
   private boolean watching;
 
-  public Vouching(NodeContext context, ControlLink link, Gateways gateways) {
+  public ActiveGatewayCheck(NodeContext context, ControlLink link, Gateways gateways) {
     loop = context.loop();
     this.link = link;
     this.gateways = gateways;

@@ -5,7 +5,7 @@ import io.skerry.base.codec.Codec;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.admin.AdminRequest.ChangeRetention;
 import io.skerry.control.wire.ControlMessage.Call;
-import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.settings.SettingsKeeper;
 import io.skerry.series.retention.Policy;
@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * The changes of retention after which a late request would take points that are meant to stay. A
  * period's rival is a longer one for the same rule, or for the default.
  */
-final class Rivals {
+final class ConflictingChanges {
   private static final int RULES_MAX = 65_536;
 
   /**
@@ -32,13 +32,13 @@ final class Rivals {
    */
   private record Begun(long tick, long periodMillis) {}
 
-  private final Surroundings around;
+  private final ControllerContext around;
   private final SettingsKeeper settings;
 
   /** The latest for each rule, by its digest, oldest first. */
   private final SequencedMap<Integer, Begun> begun = new LinkedHashMap<>();
 
-  Rivals(Surroundings around, SettingsKeeper settings) {
+  ConflictingChanges(ControllerContext around, SettingsKeeper settings) {
     this.around = around;
     this.settings = settings;
   }

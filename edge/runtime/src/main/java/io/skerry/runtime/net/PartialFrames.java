@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /** Bounds the memory of one protocol's frames that have only partly arrived. */
-final class Intake {
+final class PartialFrames {
   /** A frame up to this size is always taken. */
   static final int SMALL_BYTES = 64 << 10;
 
@@ -16,7 +16,7 @@ final class Intake {
   private final LongSupplier clock;
   private final List<Frame> frames = new ArrayList<>();
 
-  Intake(long budgetBytes, LongSupplier clock) {
+  PartialFrames(long budgetBytes, LongSupplier clock) {
     this.clock = clock;
     this.budgetBytes = budgetBytes;
   }

@@ -6,8 +6,8 @@ import io.skerry.lsm.file.TimeRuns;
 import java.util.BitSet;
 
 /** Finds which of a volume's files hold a selected series. */
-public final class Holders {
-  private Holders() {}
+public final class MatchingFiles {
+  private MatchingFiles() {}
 
   /** Those of the {@code wanted} files, by number. */
   public static BitSet among(BitSet wanted, ChunkWalk volume) {
@@ -24,7 +24,7 @@ public final class Holders {
               TimeRuns times = volume.times(run);
               times.read(presences, 0);
               for (int at = 0; at < times.count(); at++) {
-                left.clear(Presence.fileOf(presences[at]));
+                left.clear(VolumeEntry.fileOf(presences[at]));
               }
             }
             return !left.isEmpty();

@@ -13,10 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class KnownNumbersTest {
+class KeyDictionaryReaderTest {
   private static final int UNPLACED = 0;
 
-  private KnownNumbers numbers = new KnownNumbers(new Digests(0));
+  private KeyDictionaryReader numbers = new KeyDictionaryReader(new Digests(0));
 
   @Test
   void holesOutlastAManifest() {
@@ -48,7 +48,7 @@ class KnownNumbersTest {
 
   private void reload() {
     Slice saved = numbers.save();
-    numbers = new KnownNumbers(new Digests(0));
+    numbers = new KeyDictionaryReader(new Digests(0));
     numbers.load(saved);
   }
 

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  * <p>A checkpoint in those entries may have been fenced by a lost claim, so none counts. A region
  * that has flushed meanwhile gets its manifest from the baseline, after a {@link ReplayQuestion}.
  */
-public final class Graft {
+public final class SalvagedState {
   /** Consecutive entries of a region, each as a varint length and its bytes. */
   public record Run(int region, long from, ByteWriter entries) {}
 
@@ -87,7 +87,7 @@ public final class Graft {
   private final Map<Integer, Region> regions = new LinkedHashMap<>();
 
   /** The ids are those of the snapshot's regions, in its order. */
-  public Graft(Snapshot base, List<Integer> ids, List<Patchwork.Piece> pieces) {
+  public SalvagedState(Snapshot base, List<Integer> ids, List<Patchwork.Piece> pieces) {
     this.base = base;
     for (int place = 0; place < ids.size(); place++) {
       regions.put(ids.get(place), new Region(base.regions().get(place)));

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * before it knows that table, and until then its numbers are <i>provisional</i>. If there is no
  * table to go on with, they stay so until its first flush. Gateways are told only the table's.
  */
-final class Numbers {
+final class KeyDictionaryWriter {
   /** So many of a leader's first entries name the table, and then each whose count is 2^n. */
   private static final int ENTRIES_NAMING_TABLE = 16;
 
@@ -78,7 +78,7 @@ final class Numbers {
   /** See {@link #takeCopies}. */
   private List<Slice> copies = List.of();
 
-  Numbers(Services services, boolean inherits) {
+  KeyDictionaryWriter(Services services, boolean inherits) {
     this.services = services;
     memory = services.memory();
     provisionalTexts = inherits ? new ByteWriter(0) : null;
@@ -248,13 +248,13 @@ final class Numbers {
     return PartEntry.startingTable(id);
   }
 
-  /** See {@link Intake#warm}. */
-  static long warm(@Nullable Numbers[] byPart) {
+  /** See {@link RegionWritePath#warm}. */
+  static long warm(@Nullable KeyDictionaryWriter[] byPart) {
     long sum = 0;
-    for (Numbers numbers : byPart) {
+    for (KeyDictionaryWriter numbers : byPart) {
       sum += numbers == null ? 0 : numbers.heapBytes + numbers.continuedFor;
     }
-    for (Numbers numbers : byPart) {
+    for (KeyDictionaryWriter numbers : byPart) {
       sum += numbers == null || numbers.own == null ? 0 : numbers.own.count();
     }
     return sum;

@@ -7,7 +7,7 @@ import io.skerry.base.env.Metrics;
 import io.skerry.logclient.Log;
 
 /** What lasts for the whole process, whether it is active or standing by. */
-public record Surroundings(
+public record ControllerContext(
     NodeContext context,
     ControllerSettings settings,
     Log log,

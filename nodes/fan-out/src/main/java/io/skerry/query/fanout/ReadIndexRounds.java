@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  *
  * <p>It only saves work: a storage node asks the log itself about any region that a round missed.
  */
-final class Confirmations {
+final class ReadIndexRounds {
   /** For a read that has waited for no round, and so can use none. */
   static final long NO_ROUND = Long.MAX_VALUE;
 
@@ -52,7 +52,7 @@ final class Confirmations {
 
   private boolean busy;
 
-  Confirmations(NodeContext context, RouteTable routes, Log.Confirmer log) {
+  ReadIndexRounds(NodeContext context, RouteTable routes, Log.Confirmer log) {
     loop = context.loop();
     cluster = context.cluster();
     tree = routes.tree();

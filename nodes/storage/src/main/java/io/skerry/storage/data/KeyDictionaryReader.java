@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * some, or started them again. A row is read only if its numbers are certain. Provisional texts
  * join a table in order, so after a loss none may join it: nothing would say where.
  */
-final class KnownNumbers {
+final class KeyDictionaryReader {
   /** No key or schema of under 128 bytes begins with this byte. */
   private static final byte NO_TEXT = (byte) 0xFF;
 
@@ -62,7 +62,7 @@ final class KnownNumbers {
   /** How many texts the last entry added to the table. No other entry has them. */
   private int unrepeated;
 
-  KnownNumbers(Digests hasher) {
+  KeyDictionaryReader(Digests hasher) {
     this.hasher = hasher;
   }
 

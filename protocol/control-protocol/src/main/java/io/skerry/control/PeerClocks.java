@@ -12,7 +12,7 @@ import java.util.function.Predicate;
  * stood still, as on a suspended machine. Most of them must agree, since one may share the machine,
  * or restart with a wrong clock.
  */
-public final class WitnessClocks {
+public final class PeerClocks {
   /** A smaller gain fits in what a write's deadlines leave of its 30 s. */
   private static final long LEAP_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -50,7 +50,7 @@ public final class WitnessClocks {
   /** The latest when the witnesses last changed, with which the new ones are compared. */
   private Reading beforeChange = latest;
 
-  WitnessClocks() {}
+  PeerClocks() {}
 
   void onWitnesses(List<Address> named) {
     witnesses = named.size();

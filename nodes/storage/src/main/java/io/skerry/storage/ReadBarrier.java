@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * committed is applied. A region whose {@link RegionSummary} shows no match is left out, and waits
  * only for the entries that bring new keys.
  */
-final class Reads implements RegionSource {
+final class ReadBarrier implements RegionSource {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   /** Hashing this much text for a gateway holds up the loop for a millisecond or two. */
@@ -40,7 +40,7 @@ final class Reads implements RegionSource {
   private final Snapshots snapshots;
   private final StorageLink link;
 
-  Reads(Services services, Regions regions, Snapshots snapshots, StorageLink link) {
+  ReadBarrier(Services services, Regions regions, Snapshots snapshots, StorageLink link) {
     this.link = link;
     this.services = services;
     this.regions = regions;

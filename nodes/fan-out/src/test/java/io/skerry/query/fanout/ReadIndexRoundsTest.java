@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Two topics with a region each. */
-class ConfirmationsTest {
+class ReadIndexRoundsTest {
   private static final int[] BOTH = {0, 1};
 
   private final SimWorld world =
@@ -26,10 +26,10 @@ class ConfirmationsTest {
   private final Map<Integer, Consumer<Log.Confirmation>> asked = new HashMap<>();
   private final List<String> served = new ArrayList<>();
   private final Map<String, Long> rounds = new HashMap<>();
-  private final Confirmations confirmations =
+  private final ReadIndexRounds confirmations =
       gateway.start(
           context ->
-              new Confirmations(
+              new ReadIndexRounds(
                   context,
                   new RouteTable(2),
                   (regions, onConfirmed) ->

@@ -10,7 +10,7 @@ import java.util.List;
  *
  * <p>One thread holds. Any may {@link #shrink}, if the guard's releases are thread-safe.
  */
-public final class Holdings {
+public final class ScanBuffers {
   private record Holding(long bytes, long cachedBytes, Runnable letGo) {}
 
   /** At least so many take turns, for a scan that goes back and forth among a few. */
@@ -24,7 +24,7 @@ public final class Holdings {
   private volatile long heldCachedBytes;
 
   /** Reserves from a guard. Past {@code bytesMax}, each new holding displaces others. */
-  public Holdings(ScanGuard guard, long bytesMax) {
+  public ScanBuffers(ScanGuard guard, long bytesMax) {
     this.guard = guard;
     this.bytesMax = bytesMax;
     allowedBytes = bytesMax;

@@ -22,11 +22,11 @@ import org.jspecify.annotations.Nullable;
  * @param partitions none if they can be in any
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Whereabouts(int[] regions, int[] partitions) {
+public record CandidateRegions(int[] regions, int[] partitions) {
   /** More combinations of partition label values than this are not worth hashing. */
   private static final int COMBINATIONS_MAX = 4096;
 
-  public static Whereabouts of(List<ReadTask.Filter> filters, ClusterSpec cluster) {
+  public static CandidateRegions of(List<ReadTask.Filter> filters, ClusterSpec cluster) {
     var partitioner = new Partitioner(cluster);
     Set<Integer> selected = new TreeSet<>();
     boolean pruned =
@@ -37,7 +37,7 @@ public record Whereabouts(int[] regions, int[] partitions) {
         pruned
             ? Arrays.stream(partitions).map(partitioner::regionOf).distinct().sorted()
             : IntStream.range(0, cluster.regions());
-    return new Whereabouts(regions.toArray(), partitions);
+    return new CandidateRegions(regions.toArray(), partitions);
   }
 
   /** The regions that a delete of these series has to go to. */
@@ -48,7 +48,7 @@ public record Whereabouts(int[] regions, int[] partitions) {
   /** The same, with the partitions unless there are more than so many. */
   public static Deletes.Reach reachOf(
       List<ReadTask.Filter> filters, ClusterSpec cluster, long partitionsMax) {
-    Whereabouts where = of(filters, cluster);
+    CandidateRegions where = of(filters, cluster);
     List<Integer> partitions =
         where.partitions.length > partitionsMax
             ? List.of()

@@ -4,7 +4,7 @@ package io.skerry.runtime.http;
  * What one connection has of a {@link BodyBudget}. Its own loop grows it, and any thread may evict
  * it, which frees the memory at once. Its monitor guards that memory.
  */
-abstract class Holder {
+abstract class BodyShare {
   final BodyBudget budget;
   private final Runnable onEvicted;
   private volatile int heldBytes;
@@ -12,7 +12,7 @@ abstract class Holder {
   private boolean evicted;
 
   /** Runs {@code onEvicted} on the thread that needed the room. */
-  Holder(BodyBudget budget, Runnable onEvicted) {
+  BodyShare(BodyBudget budget, Runnable onEvicted) {
     this.budget = budget;
     this.onEvicted = onEvicted;
   }
