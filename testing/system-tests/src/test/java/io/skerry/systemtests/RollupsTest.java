@@ -59,10 +59,14 @@ class RollupsTest {
       String url = "--url=" + cluster.url();
       String backups = dir.resolve("backups").toString();
       Programs.run(Programs.skerry(), "backup", "--to", backups, url);
+      // Both periods end just after a full hour, so no bucket comes due while the test runs.
+      long minutesPast = (System.currentTimeMillis() / 1_000 - end) / 60;
+      String past = minutesPast == 0 ? "" : minutesPast + "m";
+      String period = "2h" + past;
+      String rollups = "15m:6h" + past + ",1h:7y";
+      String periods = "/admin/retention?period=" + period;
       JsonNode preview =
-          cluster
-              .client()
-              .post("/admin/retention?period=2h&match=m_kwh&rollup=15m:6h,1h:7y&dry_run=true");
+          cluster.client().post(periods + "&match=m_kwh&dry_run=true&rollup=" + rollups);
       assertThat(
               preview
                   .path("drops")
@@ -74,13 +78,15 @@ class RollupsTest {
               Programs.run(
                   Programs.skerry(),
                   "retention",
-                  "2h",
+                  period,
                   "--match=m_kwh",
-                  "--rollup=15m:6h,1h:7y",
+                  "--rollup=" + rollups,
                   "--grace=1s",
                   "--yes",
                   url))
-          .containsPattern("m_kwh.*: 2h, from .*; rollups of 15m: 6h, from .*; rollups of 1h: 7y");
+          .containsPattern(
+              "m_kwh.*: %s, from .*; rollups of 15m: %s, from .*; rollups of 1h: 7y"
+                  .formatted("2h" + past, "6h" + past));
       assertThatThrownBy(
               () ->
                   cluster
@@ -90,9 +96,7 @@ class RollupsTest {
       assertThatThrownBy(
               () -> cluster.client().post("/admin/retention?period=2h&match=x&rollup=1h:1h"))
           .hasMessageContaining("kept longer");
-      cluster
-          .client()
-          .post("/admin/retention?period=2h&match=m_paired&rollup=1h:7y&grace=1s&confirm=true");
+      cluster.client().post(periods + "&match=m_paired&rollup=1h:7y&grace=1s&confirm=true");
       Await.until("the rollups", () -> shown(cluster, "m_kwh") < 3 * 3 * 60);
       Await.until("the pair's rollups", () -> shown(cluster, "m_paired") < 10);
 
