@@ -328,3 +328,10 @@ The new build's heirs replayed up to 70 or 84 MB/s, and the old one's 36 to 58. 
 Before the kills the two took 17.1 cores for 5M points/s, on older processors than the other runs.
 
 **Rules still miss their 5 s after such a loss.** In the first 3 s an heir replays next to nothing, since claims, manifests and tables come first, and each region's pages are then read one at a time. The whole day has not been run with this change.
+
+## The seventh run
+
+Since the sixth, a node's [lists fit its cache](lists-that-fit.md) and heirs load pages off their loop. Neither has met the whole load, and no slice showed the faults that they mend. One machine cannot hold that load, so twelve minutes on the same layout ask:
+
+1. What does the calm day cost now, and where does it go?
+2. What do writes, rules and boards wait for when a storage machine dies, a gateway restarts and a zone is lost?
