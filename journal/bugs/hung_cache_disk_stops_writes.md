@@ -10,6 +10,6 @@ Found by an independent test of the log and the write path.
 
 **Test.** `HungCacheDiskTest` and `DiskThreadsTest`, both seen to fail without the fix.
 
-**Cost.** Sixteen threads on a storage node, and a hand-off and a copy for each read of the disk cache. This was not measured. Purges wait while the disk hangs. The fault shows in the node's log, and not as a problem.
+**Cost.** Sixteen threads on a storage node, and a hand-off and a copy for each read of the disk cache. That [was dear](../reads-from-the-page-cache.md), and most reads now do without it. Purges wait while the disk hangs. The fault shows in the node's log, and not as a problem.
 
 **Considered and dropped.** Taking only writes off the flush: a read opens its file for writing, and would hang too. Moving the node's regions: it can serve them from the store.

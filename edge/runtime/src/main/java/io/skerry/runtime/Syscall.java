@@ -14,7 +14,11 @@ enum Syscall {
   SCHED_GETAFFINITY(204, 123),
   MADVISE(28, 233),
   FUTEX(202, 98),
-  MEMFD_CREATE(319, 279);
+  MEMFD_CREATE(319, 279),
+  OPENAT2(437, 437),
+  CACHESTAT(451, 451),
+  PREADV2(327, 286),
+  CLOSE(3, 57);
 
   private static final String ARCHITECTURE = System.getProperty("os.arch");
   private static final boolean AMD64 = ARCHITECTURE.equals("amd64");
@@ -31,7 +35,8 @@ enum Syscall {
             .downcallHandle(
                 Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
                 FunctionDescriptor.of(
-                    JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                    JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG,
+                    JAVA_LONG),
                 Linker.Option.firstVariadicArg(1));
   }
 
@@ -50,9 +55,13 @@ enum Syscall {
 
   /** Returns -1 if it fails. */
   long call(long first, long second, long third, long fourth) {
+    return call(first, second, third, fourth, 0, 0);
+  }
+
+  long call(long first, long second, long third, long fourth, long fifth, long sixth) {
     try {
       long number = AMD64 ? onAmd64 : elsewhere;
-      return (long) Native.SYSCALL.invokeExact(number, first, second, third, fourth);
+      return (long) Native.SYSCALL.invokeExact(number, first, second, third, fourth, fifth, sixth);
     } catch (Throwable impossible) {
       throw new AssertionError(impossible);
     }

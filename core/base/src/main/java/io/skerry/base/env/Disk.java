@@ -1,5 +1,6 @@
 package io.skerry.base.env;
 
+import io.skerry.base.bytes.Slice;
 import java.io.IOException;
 import java.util.List;
 
@@ -54,6 +55,14 @@ public interface Disk {
      * it has ended, all other work fails at once.
      */
     <T> T call(Work<T> work) throws IOException;
+
+    /**
+     * Fills {@code into} from a file if the system has those bytes in memory, which is far cheaper
+     * than a call. If it returns false, it may have filled a part.
+     */
+    default boolean readFromMemory(String name, long position, Slice into) {
+      return false;
+    }
   }
 
   /** Each call may start threads, which last as long as the process. */

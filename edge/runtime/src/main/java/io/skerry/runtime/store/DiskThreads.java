@@ -1,9 +1,12 @@
 package io.skerry.runtime.store;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Disk;
+import io.skerry.runtime.PageCache;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -20,6 +23,8 @@ final class DiskThreads implements Disk.Impatient {
   private static final Logger LOG = LoggerFactory.getLogger(DiskThreads.class);
   private static final int THREADS = 16;
 
+  private final Path directory;
+  private final boolean readsPageCache;
   private final Duration patience;
   private final AtomicInteger overdue = new AtomicInteger();
   private final ThreadPoolExecutor threads =
@@ -31,7 +36,9 @@ final class DiskThreads implements Disk.Impatient {
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().name("disk-", 1).daemon().factory());
 
-  DiskThreads(Duration patience) {
+  DiskThreads(Path directory, boolean readsPageCache, Duration patience) {
+    this.directory = directory;
+    this.readsPageCache = readsPageCache;
     this.patience = patience;
     // A thread that a compaction started would inherit its low priority.
     threads.prestartAllCoreThreads();
@@ -57,6 +64,13 @@ final class DiskThreads implements Disk.Impatient {
       Thread.currentThread().interrupt();
       throw giveUp(result);
     }
+  }
+
+  @Override
+  public boolean readFromMemory(String name, long position, Slice into) {
+    return readsPageCache
+        && overdue.get() == 0
+        && PageCache.read(directory.resolve(name), position, into);
   }
 
   private static <T> T run(Disk.Work<T> work) {

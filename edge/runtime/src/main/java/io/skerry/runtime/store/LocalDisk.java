@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
 import io.skerry.base.env.Marker;
+import io.skerry.runtime.PageCache;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -104,6 +105,6 @@ public final class LocalDisk implements Disk {
 
   @Override
   public Impatient newImpatient() {
-    return new DiskThreads(Duration.ofSeconds(2));
+    return new DiskThreads(directory, PageCache.serves(volume), Duration.ofSeconds(2));
   }
 }

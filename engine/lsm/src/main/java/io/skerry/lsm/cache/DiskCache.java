@@ -109,8 +109,12 @@ public final class DiskCache {
       Slice part =
           new Slice(bytes, done, (int) Math.min(length - done, range.end() - offset - done));
       long position = offset + done - range.offset;
+      String fileName = range.fileName();
       try {
-        done += calls.call(() -> readFile(range.fileName(), position, part));
+        done +=
+            calls.readFromMemory(fileName, position, part)
+                ? part.length()
+                : calls.call(() -> readFile(fileName, position, part));
       } catch (IOException e) {
         LOG.debug("cannot read {} from the disk cache", range, e);
         withdraw(range);
@@ -225,7 +229,8 @@ public final class DiskCache {
     for (int done = 0; done < length; done += CALL_BYTES_MAX) {
       int position = offset + done;
       Slice part = new Slice(bytes, done, Math.min(CALL_BYTES_MAX, length - done));
-      if (!calls.call(() -> readIfThere(PREFIX + name, position, part))) {
+      if (!calls.readFromMemory(PREFIX + name, position, part)
+          && !calls.call(() -> readIfThere(PREFIX + name, position, part))) {
         if (!apart.contains(PREFIX + name)) {
           delete(PREFIX + name); // Opening made it again.
         }
