@@ -51,6 +51,16 @@ public record LsmSettings(
     return new LsmSettings(memoryCacheBytes, diskCacheBytes, day, mergeFiles, bytes);
   }
 
+  /**
+   * For merging one region's recent files, which takes from five to eight eighths of {@code
+   * mergeFiles}. Regions flush at one pace, and would otherwise all merge in the same minute.
+   */
+  LsmSettings staggeredFor(int region) {
+    int eighthsFewer = region * 0x9E3779B9 >>> 30;
+    int files = mergeFiles - mergeFiles / 8 * eighthsFewer;
+    return new LsmSettings(memoryCacheBytes, diskCacheBytes, day, files, mergeHeapBytes);
+  }
+
   /** Shortens the day to a quarter of the retention, so that files go soon after their points. */
   public LsmSettings forRetention(Duration retention) {
     Duration quarter = retention.dividedBy(4);

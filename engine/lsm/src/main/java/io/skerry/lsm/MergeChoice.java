@@ -22,13 +22,14 @@ public record MergeChoice(
     runs = runs.stream().flatMap(run -> Settling.byWindow(run).stream()).toList();
   }
 
-  public Optional<Compaction> ofRecent() {
+  public Optional<Compaction> ofRecent(int region) {
+    LsmSettings settings = settling.settings().staggeredFor(region);
     return firstAmongRecent(
         run -> {
           long cutoff = ExpiryOrder.cutoffWithin(run, files, retainFromNanos());
           return settlesNext(run)
-              ? CompactionPlanner.planBeforeSettling(run, cutoff, settling.settings())
-              : CompactionPlanner.plan(run, cutoff, settling.settings());
+              ? CompactionPlanner.planBeforeSettling(run, cutoff, settings)
+              : CompactionPlanner.plan(run, cutoff, settings);
         });
   }
 

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -225,6 +226,21 @@ final class CompactionTest {
 
     model.check(store.view(merged, List.of(), 0, () -> {}), Selection.of());
     assertThat(merged).singleElement().matches(file -> file.bytes() < 2 * denseBytes);
+  }
+
+  @Test
+  void regionsThatFlushTogetherDoNotMergeTogether() {
+    List<FileInfo> files = new ArrayList<>();
+    List<Integer> waiting =
+        new ArrayList<>(IntStream.range(0, 80).map(n -> 12 * n + 5).boxed().toList());
+    for (int flush = 0; flush < SETTINGS.mergeFiles(); flush++) {
+      files.add(file(1000, flush, flush, flush));
+      int before = waiting.size();
+      waiting.removeIf(
+          region -> CompactionPlanner.plan(files, 0, SETTINGS.staggeredFor(region)).isPresent());
+      assertThat(before - waiting.size()).isLessThanOrEqualTo(flush < 4 ? 0 : 24);
+    }
+    assertThat(waiting).isEmpty();
   }
 
   @Test

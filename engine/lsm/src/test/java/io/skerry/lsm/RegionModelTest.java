@@ -265,7 +265,7 @@ final class RegionModelTest {
       var choice = new MergeChoice(files, List.of(files), settling, maySettle, false);
       Optional<Compaction> plan =
           choice
-              .ofRecent()
+              .ofRecent(0)
               .or(() -> choice.ofHistory().stream().findFirst())
               .or(
                   () ->

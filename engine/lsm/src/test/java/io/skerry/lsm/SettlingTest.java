@@ -197,7 +197,7 @@ final class SettlingTest {
     List<Compaction> plans;
     do {
       var choice = new MergeChoice(files, List.of(files), settling, true, backFilling);
-      plans = choice.ofRecent().map(List::of).orElseGet(choice::ofHistory);
+      plans = choice.ofRecent(0).map(List::of).orElseGet(choice::ofHistory);
       for (Compaction plan : plans) {
         List<FileInfo> outputs = Fixtures.merge(store, plan, "m" + names++);
         mergedPoints += outputs.stream().mapToLong(FileInfo::points).sum();

@@ -45,24 +45,20 @@ public final class JvmOptions {
 
   /**
    * G1 reuses the memory of flushed buffers, where the serial collector copies survivors to ever
-   * new pages and stalls on their faults. What outlives two collections here lives long.
+   * new pages and stalls on their faults. What outlives two collections here lives long. Nodes have
+   * no unused classes, and looking for them would pause each marking for 20 ms.
    */
   private static final List<String> G1 =
       List.of(
           "-XX:+UseG1GC",
           "-XX:ConcGCThreads=1",
           "-XX:MaxGCPauseMillis=10",
-          "-XX:MaxTenuringThreshold=1");
-
-  /**
-   * Keeps the heap little larger than what lives in it, so that its pages are reused. That takes
-   * frequent marking, which need not pause to look for unused classes, since nodes have none.
-   */
-  private static final List<String> G1_LEAN =
-      List.of(
-          "-XX:MinHeapFreeRatio=10",
-          "-XX:-G1UseAdaptiveIHOP",
+          "-XX:MaxTenuringThreshold=1",
           "-XX:-ClassUnloadingWithConcurrentMark");
+
+  /** Keeps the heap little larger than what lives in it, so that its pages are reused. */
+  private static final List<String> G1_LEAN =
+      List.of("-XX:MinHeapFreeRatio=10", "-XX:-G1UseAdaptiveIHOP");
 
   /** The heap grows only once what lives in it needs that, and by small steps. */
   private static final List<String> G1_GROWS_LATE =

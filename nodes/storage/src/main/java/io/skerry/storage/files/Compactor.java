@@ -406,7 +406,7 @@ public final class Compactor {
   }
 
   private List<Compaction> nextMerges(Checkpointer region, MergeChoice choice) {
-    Optional<Compaction> ofRecent = choice.ofRecent();
+    Optional<Compaction> ofRecent = choice.ofRecent(region.region());
     if (ofRecent.isPresent()) {
       return List.of(ofRecent.get());
     }

@@ -277,7 +277,7 @@ public final class LsmBenchmark implements Callable<Integer> {
       var choice =
           new MergeChoice(region.files, List.of(region.files), settling, !unsettled, false);
       Optional<Compaction> plan =
-          choice.ofRecent().or(() -> choice.ofHistory().stream().findFirst());
+          choice.ofRecent(0).or(() -> choice.ofHistory().stream().findFirst());
       if (plan.isEmpty()) {
         break;
       }
