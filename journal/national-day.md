@@ -335,3 +335,50 @@ Since the sixth, a node's [lists fit its cache](lists-that-fit.md) and heirs loa
 
 1. What does the calm day cost now, and where does it go?
 2. What do writes, rules and boards wait for when a storage machine dies, a gateway restarts and a zone is lost?
+
+7cf5fdc7 ran for 12 minutes on 137 cores. All of 640,000 answers, and a sample of 362M points, were right.
+
+| Seconds 210 to 415 | Fifth run | Seventh |
+| --- | --: | --: |
+| M points per CPU-second | 0.23 | 0.30 |
+| Cores in all | 43.3 | 33.1 |
+| Scans, with the threads that read the disk's cache for them | 27.3 | 17.9 |
+| Gateways; the log | 6.6; 2.2 | 6.7; 2.0 |
+| Storage loops and flushes | 4.8 | 4.4 |
+
+It showed five things that no slice had:
+
+- **Reading cached pages took 4 cores,** nearly all for [waking threads](reads-from-the-page-cache.md).
+- **One node that is short of CPU stops all wide reads, while its cores idle.** From second 350 a host took half of one storage machine. That node had 2,000 scans open, and ran them on 0.6 cores. Rules waited 25 to 30 s. The same happened on most nodes while a zone was away.
+- **All 960 regions merged in the same 100 s,** which took 8 cores. The log asks every region for a flush each 70 s, so they all reach eight files together.
+- **Collections set much of the writes' tail.** A storage node paused for 25 ms about once a second, so some node stood still for a third of the time. A log leader paused for 20 to 30 ms every 3 s, to look for unused classes.
+- **Heirs were chosen unevenly.** The starved node got 39 of a killed node's 80 regions, and replayed them for 8 s where the others took 1 to 3.
+
+| Fault | Longest write | Heirs have replayed: half; the last |
+| --- | --: | --- |
+| A storage machine is killed | 0.7 s | 3; 8 s |
+| A gateway restarts. It refused nothing | 0.4 s, but for senders' own waits before a resend | |
+| A zone is lost | 8.8 s, by gzip | 10; 21 s |
+
+The cold start refused 24,000 writes, and had caught up after 115 s.
+
+### Spreading the merges
+
+| Option | Verdict |
+| --- | --- |
+| One merge at a time on a node | The wave kept only 0.65 of a thread busy on each, so that changes nothing |
+| Merges earn their turns by flushes | It keeps the width of eight, but needs state, and a timer for when flushes stop. Not built |
+| **A region merges five to eight files, by a hash of its number** | Chosen. It has no state, and reads meet fewer files. By arithmetic a point is rewritten a tenth more often |
+
+### What a move fetches
+
+At second 720 a move fetched 20 MB, which was its whole region. By arithmetic it must: engineers open four new boards a second, so a region meets two or three in the 96 s that it stays, and each reads the whole hour.
+Ranges would take about 30 requests for a merged file, which [cost the store more](moves-and-the-store.md#the-roofline) than its 14 MB. So this was left, and the store must carry about 15 MB/s more for each minute of the first hour.
+
+## The eighth run
+
+Each of those five has had a change that only the whole load can judge. Twelve minutes on the fifth run's layout ask:
+
+1. Which settings of the collector shorten a storage node's pauses? Four groups of three nodes each have one.
+2. Do reads now keep up while a zone is away, and do its heirs replay sooner?
+3. Why did 70 rules fail without the store in the sixth run, and do they still?
