@@ -125,6 +125,23 @@ class FullDisksTest {
     assertThat(client.readAll(0, 1 << 20)).isEqualTo(12);
   }
 
+  /** New writes would use the room up, and a later start on a full disk would lack it. */
+  @Test
+  void aStartThatDoesNotNeedTheHeldRoomKeepsItFromNewWrites() {
+    cluster.ids().forEach(id -> cluster.host(id).disk().letHoldRoom());
+    cluster.ids().forEach(cluster::restart);
+    client.write(client.takeOver(0), 1, 500);
+    world.runFor(Duration.ofSeconds(2));
+    long reserve = LogSettings.tiny().diskReserveBytes();
+    cluster.ids().forEach(id -> leaveFree(id, reserve * 7 / 4));
+    cluster.await("the pressure to begin", () -> client.log.congested(0));
+
+    cluster.ids().forEach(cluster::restart);
+    cluster.awaitReady();
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(client.log.congested(0)).isTrue();
+  }
+
   /** These appends would use up the room above the reserve between two periodic notices. */
   @Test
   void aFastWriterHearsOfFullDisksWhileItsAppendsStillCommit() {

@@ -30,9 +30,12 @@ final class RestartRoom {
     reserveBytes = settings.diskReserveBytes();
   }
 
-  /** Comes before a start writes anything. Blocks. */
+  /**
+   * Comes before a start writes anything. Blocks. A whole reserve is more than the held room would
+   * add, and what is given up below it cannot open the disk to new writes, which would use it up.
+   */
   static void releaseIfShort(Disk disk, LogSettings settings) throws IOException {
-    if (!new DiskSpace(settings.diskReserveBytes(), disk.freeBytes(), 0).plenty()) {
+    if (disk.freeBytes() < settings.diskReserveBytes()) {
       disk.holdRoom(0);
     }
   }
