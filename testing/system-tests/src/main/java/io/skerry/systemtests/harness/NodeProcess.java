@@ -157,6 +157,8 @@ public final class NodeProcess {
 
   /** Copies the directory as it is at one instant, for {@link #rollBack}. */
   public void snapshot() throws IOException, InterruptedException {
+    // Or the copy would go inside an unused earlier one, which a rollback would then bring back.
+    Programs.run("rm", "-rf", dir + ".old");
     freeze();
     try {
       Programs.run("cp", "-a", dir.toString(), dir + ".old");
