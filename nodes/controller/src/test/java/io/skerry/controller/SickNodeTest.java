@@ -83,6 +83,17 @@ class SickNodeTest {
   }
 
   @Test
+  void aNodeThatIsOnlyBusyUploadingSharesTheRegionsOfManyDeadOnes() {
+    cluster.storage.get("s1").backlogged = true;
+    cluster.run(5_000);
+    int before = cluster.ledBy("s1").size();
+    List.of("s6", "s7", "s8").forEach(node -> cluster.world.host(node).kill());
+    cluster.run(1_000);
+    cluster.awaitServed(2_000);
+    assertThat(cluster.ledBy("s1")).hasSizeGreaterThan(before + 2);
+  }
+
+  @Test
   void aSickNodeIsNoTakerForADrain() {
     leaveOnlyS1Well();
     assertThat(cluster.call(new AdminRequest.Drain("s1")).toString())

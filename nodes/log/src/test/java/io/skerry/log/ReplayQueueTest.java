@@ -79,6 +79,39 @@ class ReplayQueueTest {
     assertThat(asked).hasSize(3 * readers).doesNotHaveDuplicates();
   }
 
+  @Test
+  void smallPagesShareARoundTripAndTheRoomOfTwoPages() {
+    int pageBytes = 64 << 10;
+    client.run(() -> client.replay(0, ENTRIES - 1, pageBytes, 0, replayed::add));
+    cluster.await("a small page", () -> replayed.size() == 1);
+    List<LogMessage.Read> asked = new ArrayList<>();
+    cluster
+        .world
+        .network()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof LogMessage.Read read && read.replay()) {
+                asked.add(read);
+              }
+              return true;
+            });
+    for (String id : cluster.ids()) {
+      slowDown(id, Duration.ofMillis(5));
+      cluster.world.network().delay(id, LogMessage.Entries.class, Duration.ofMillis(200));
+    }
+    client.run(
+        () ->
+            IntStream.range(0, REGIONS)
+                .forEach(
+                    region -> client.replay(region, ENTRIES - 1, pageBytes, 0, replayed::add)));
+    cluster.world.runFor(Duration.ofMillis(790));
+
+    assertThat(replayed).hasSize(1 + REGIONS);
+    assertThat(asked).hasSize(REGIONS);
+    assertThat(asked.stream().mapToInt(LogMessage.Read::maxBytes).sum())
+        .isLessThanOrEqualTo(2 * 2 * pageBytes);
+  }
+
   /** Otherwise its client would never ask that node for a page of any topic again. */
   @Test
   void aProbeForATopicThatIsGoneIsAnswered() {

@@ -33,6 +33,7 @@ import io.skerry.storage.region.Peers;
 import io.skerry.storage.region.Region;
 import io.skerry.storage.region.Regions;
 import io.skerry.storage.region.Reminders;
+import io.skerry.storage.region.TableLoads;
 import io.skerry.storage.region.Workers;
 import io.skerry.storage.region.WriteService;
 import io.skerry.storage.services.Lineage;
@@ -140,6 +141,7 @@ public final class StorageNode implements Node {
     services.spiller().onLoss(() -> List.copyOf(regions.all()).forEach(Region::replayIfFileLost));
     var flusher = new Flusher(services);
     var uploader = new Uploader(services);
+    TableLoads tableLoads = new TableLoads(services);
     workers =
         new Workers(
             writes,
@@ -153,7 +155,8 @@ public final class StorageNode implements Node {
                 janitor,
                 keeper),
             new Failovers(loop, new ActiveGatewayCheck(context, link, writes.gateways())),
-            new CacheWarmer(services, keeper),
+            new CacheWarmer(services, keeper, tableLoads),
+            tableLoads,
             new PageLoads(services));
     doubts = new DoubtfulUploads(context);
     peerCopies = new PeerCopies(services, regions);

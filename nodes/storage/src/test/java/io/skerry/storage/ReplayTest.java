@@ -17,6 +17,8 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplayTest {
   private static final long BUDGET = StorageSettings.tiny().writeBufferBytes();
@@ -198,6 +200,36 @@ class ReplayTest {
     rig.runMillis(1_500);
     assertThat(claimed.settled()).isTrue();
     assertThat(rig.leads("s2", 1)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"the replay ends", "the log is full", "ten seconds pass"})
+  void flushesForTheLogWaitForAFailoversReplayUntil(String what) {
+    Rig rig = new Rig(4, 2, StorageSettings.tiny().withFlushAge(Duration.ofHours(1)));
+    rig.move(1, "s2");
+    rig.write(0, 3, 0);
+    rig.write(1, 3, 0);
+    SimNetwork.Filter slow = (_, _, m) -> !(m instanceof LogMessage.Read r) || r.maxBytes() == 0;
+    rig.world.network().addFilter(slow);
+    rig.host("s1").losePower();
+    rig.lead("s2", 0);
+    assertThat(flushesForLog(rig)).isFalse();
+
+    switch (what) {
+      case "the replay ends" -> {
+        rig.world.network().removeFilter(slow);
+        rig.await("the replay", rig.node("s2").regions().get(0)::settled);
+      }
+      case "the log is full" -> rig.host("l1").post(() -> rig.log.reportPressure(1));
+      default -> rig.runMillis(10_000);
+    }
+    assertThat(flushesForLog(rig)).isTrue();
+  }
+
+  private static boolean flushesForLog(Rig rig) {
+    rig.host("l1").post(() -> rig.log.askToFlush(1));
+    rig.runMillis(500);
+    return rig.log.state(1).checkpoint().sequence() > 0;
   }
 
   @Test

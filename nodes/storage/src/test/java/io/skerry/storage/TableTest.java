@@ -15,6 +15,7 @@ import io.skerry.storage.data.LoggedPoints;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.StoredTable;
+import io.skerry.storage.region.Region;
 import io.skerry.storage.services.StorageSettings;
 import java.io.IOException;
 import java.time.Duration;
@@ -50,6 +51,41 @@ class TableTest {
     rig.flush(0);
     assertAllShow();
     assertThat(rig.manifest(0).files()).allMatch(data("s3").table()::describes);
+  }
+
+  @Test
+  void largeTablesAreLoadedInTurnAndTheFirstRegionsReplayMeanwhile() {
+    failOverWithLargeTables(Duration.ofMillis(300));
+    rig.await("the first replay", () -> replayed() > 0);
+    rig.runMillis(150);
+    assertThat(replayed()).isBetween(4L, 8L);
+    rig.await("the last replay", () -> replayed() == 12);
+    assertAllShow();
+  }
+
+  @Test
+  void noTableWaitsLongBehindLoadsThatHang() {
+    failOverWithLargeTables(Duration.ofHours(1));
+    rig.runMillis(3_500);
+    assertThat(rig.node("s2").regions().all()).hasSize(12).allMatch(Region::awaitsStore);
+  }
+
+  private void failOverWithLargeTables(Duration perGet) {
+    rig = new Rig(1, 12, SETTINGS.withWriteBufferBytes(4 << 20));
+    for (int region = 0; region < 12; region++) {
+      write(region, 0, 400);
+      rig.flush(region);
+      write(region, 0, 1);
+    }
+    rig.world.store().delayGets(key -> key.endsWith(".table"), perGet);
+    rig.host("s2").disk().setCapacity(0);
+    rig.host("s1").losePower();
+    IntStream.range(0, 12)
+        .forEach(region -> rig.order("s2", new RegionOrder.Lead(region, 2, Optional.empty())));
+  }
+
+  private long replayed() {
+    return rig.node("s2").regions().all().stream().filter(Region::settled).count();
   }
 
   @Test

@@ -118,7 +118,23 @@ public sealed interface LogMessage {
       long knownEpoch,
       long knownCheckpointVersion,
       boolean replay)
-      implements Request {}
+      implements Request {
+    /** A log node queues so many replays that a client sends together. One of 0.8.0 takes one. */
+    public static final int ROUND_MAX = 16;
+
+    Read withAtMost(long bytes) {
+      return new Read(
+          topic,
+          id,
+          region,
+          fromSequence,
+          Math.min(maxBytes, Math.clamp(bytes, 1, Integer.MAX_VALUE)),
+          waitMillis,
+          knownEpoch,
+          knownCheckpointVersion,
+          replay);
+    }
+  }
 
   /**
    * Asks a log node for the {@link Committed} that it holds back, and that of batches under way.
@@ -192,7 +208,7 @@ public sealed interface LogMessage {
     public enum Cause {
       /** The read waits in a queue that moves. This is repeated ten times a second. */
       QUEUED,
-      /** The queue is full, or already holds another read of this client's. */
+      /** The queue is full, or already holds another round of this client's. */
       FULL,
       /** The replica has not applied the entry or the epoch yet. */
       BEHIND,

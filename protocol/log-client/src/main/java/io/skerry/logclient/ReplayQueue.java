@@ -11,16 +11,18 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The pages that a process wants to replay, by rank and then by age, and the log nodes that serve
  * them.
  *
- * <p>A node is asked for one page at a time, and for the next only once it has been heard from. So
- * however slow the log is, its work is bounded by the number of clients, and the answer to an
- * append is never behind more than one page on a connection. No read is given up for being slow. If
- * a node falls silent, another replica is asked as well, and the first answer counts.
+ * <p>A node is asked for one <i>round</i> at a time, and for the next only once it has answered all
+ * of that. A round is one page, or several while pages are small. So however slow the log is, its
+ * work is bounded by the number of clients, and the answer to an append is never behind more than
+ * two full pages on a connection. No read is given up for being slow. If a node falls silent,
+ * another replica is asked as well, and the first answer counts.
  *
  * <p>Time is counted in the client's ticks, so that a pause of this process blames nobody.
  */
@@ -46,6 +48,9 @@ final class ReplayQueue {
     /** The node that is expected to answer. */
     @Nullable Source source;
 
+    /** The listener's, as of the last dispatch. */
+    long rank;
+
     Wanted(TopicLink link, LogMessage.Read request, Log.ReplayListener listener) {
       this.link = link;
       this.request = request;
@@ -53,15 +58,22 @@ final class ReplayQueue {
     }
   }
 
-  /** A node that owes an answer, and so is asked for no other page. */
+  /** A node that owes answers, and so is asked for no other round. */
   private static final class Source {
     final Address address;
-    LogMessage.Read request;
+    final SequencedMap<Long, LogMessage.Read> requests = new LinkedHashMap<>();
+
+    /** How many pages share the round. */
+    final int pages;
+
+    /** Whether the dispatch under way may add to the round. */
+    boolean open = true;
+
     int quietTicks;
 
-    Source(Address address, LogMessage.Read request) {
+    Source(Address address, int pages) {
       this.address = address;
-      this.request = request;
+      this.pages = pages;
     }
   }
 
@@ -71,6 +83,9 @@ final class ReplayQueue {
   private final Map<Address, Source> busy = new LinkedHashMap<>();
   private boolean dispatchDue;
   private long ticks;
+
+  /** A moving mean of the latest pages' sizes; 0 before the first. */
+  private long usualBytes;
 
   ReplayQueue(Loop loop, LogNodes nodes) {
     this.loop = loop;
@@ -112,18 +127,23 @@ final class ReplayQueue {
   boolean onReply(Address from, LogMessage.Reply reply) {
     Wanted page = wanted.get(reply.id());
     Source source = busy.get(from);
-    boolean owed = source != null && source.request.id() == reply.id();
+    boolean owed = source != null && source.requests.containsKey(reply.id());
+    if (source != null && owed) {
+      source.quietTicks = 0;
+    }
     if (reply instanceof Unserved unserved && unserved.cause() == Unserved.Cause.QUEUED) {
-      if (source != null && owed) {
-        source.quietTicks = 0;
-      }
       return true;
     }
     if (source != null && owed) {
-      busy.remove(from);
-      stopExpecting(source);
+      source.requests.remove(reply.id());
+      stopExpecting(source, reply.id());
+      if (source.requests.isEmpty()) {
+        busy.remove(from);
+      }
     }
     if (page != null && reply instanceof LogMessage.Entries entries) {
+      long bytes = entries.entries().length();
+      usualBytes = usualBytes == 0 ? bytes : (3 * usualBytes + bytes) / 4;
       wanted.remove(reply.id());
       page.listener.onPage(Log.Page.of(entries));
     } else if (page != null) {
@@ -162,18 +182,28 @@ final class ReplayQueue {
    */
   private void probe(Source source) {
     stopExpecting(source);
-    LogMessage.Read last = source.request;
-    if (last.maxBytes() > 0) {
-      source.request =
-          new LogMessage.Read(
-              last.topic(), nodes.nextRequestId(), last.region(), 1, 0, 0, 0, 0, true);
-    }
-    nodes.send(source.address, source.request);
+    LogMessage.Read last = source.requests.lastEntry().getValue();
+    source.requests.clear();
+    send(source, last.maxBytes() > 0 ? probeLike(last) : last);
   }
 
-  /** Lets another node be asked for the page that this one was asked for. */
+  private LogMessage.Read probeLike(LogMessage.Read read) {
+    return new LogMessage.Read(
+        read.topic(), nodes.nextRequestId(), read.region(), 1, 0, 0, 0, 0, true);
+  }
+
+  private void send(Source source, LogMessage.Read request) {
+    source.requests.put(request.id(), request);
+    nodes.send(source.address, request);
+  }
+
+  /** Lets other nodes be asked for the pages that this one was asked for. */
   private void stopExpecting(Source source) {
-    Wanted page = wanted.get(source.request.id());
+    source.requests.keySet().forEach(id -> stopExpecting(source, id));
+  }
+
+  private void stopExpecting(Source source, long id) {
+    Wanted page = wanted.get(id);
     if (page != null && page.source == source) {
       page.source = null;
     }
@@ -191,7 +221,8 @@ final class ReplayQueue {
     dispatchDue = false;
     BitSet topicsWithNoFreeNode = new BitSet();
     List<Wanted> pages = new ArrayList<>(wanted.values());
-    pages.sort(Comparator.comparingLong(page -> page.listener.rank()));
+    pages.forEach(page -> page.rank = page.listener.rank());
+    pages.sort(Comparator.comparingLong(page -> page.rank));
     for (Wanted page : pages) {
       if (page.source != null || topicsWithNoFreeNode.get(page.link.topic())) {
         continue;
@@ -203,6 +234,7 @@ final class ReplayQueue {
           .findFirst()
           .ifPresent(node -> ask(node, page));
     }
+    busy.values().forEach(source -> source.open = false);
   }
 
   /** The leader comes first, since the others learn of a commit a moment later. */
@@ -213,7 +245,7 @@ final class ReplayQueue {
       free.remove(leader);
       free.addFirst(leader);
     }
-    free.removeIf(busy::containsKey);
+    free.removeIf(node -> busy.get(node) instanceof Source source && !source.open);
     return free;
   }
 
@@ -223,9 +255,17 @@ final class ReplayQueue {
       page.listener.onTurn();
     }
     if (wanted.containsKey(id)) {
-      page.source = new Source(node, page.request);
-      busy.put(node, page.source);
-      nodes.send(node, page.request);
+      Source source = busy.computeIfAbsent(node, _ -> new Source(node, pagesInRound(page)));
+      page.source = source;
+      send(source, page.request.withAtMost(2L * page.request.maxBytes() / source.pages));
+      source.open = source.requests.size() < source.pages;
     }
+  }
+
+  /** As many usual ones as would fill this page. */
+  private int pagesInRound(Wanted first) {
+    return usualBytes == 0
+        ? 1
+        : Math.clamp(first.request.maxBytes() / usualBytes, 1, LogMessage.Read.ROUND_MAX);
   }
 }

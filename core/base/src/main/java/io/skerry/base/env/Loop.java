@@ -117,6 +117,8 @@ public interface Loop {
      * Queries' reads ahead from the object store, and a log node's notes to it. They mostly wait,
      * so there are many.
      */
-    FETCH
+    FETCH,
+    /** Loading regions' manifests and tables. A failover may need thousands, so there are many. */
+    OPEN
   }
 }

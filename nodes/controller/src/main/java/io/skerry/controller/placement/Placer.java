@@ -31,6 +31,13 @@ public final class Placer {
   /** Likewise for a node in the topic's home zone. */
   private static final double HOME_BONUS = 0.4;
 
+  /**
+   * How much heavier a node counts in a failover if it has just failed a move, or waits for the
+   * store. Both are common under load. It still gets none of one node's regions in a large cluster,
+   * but it shares a lost zone's, which would otherwise all wait for the most burdened heir.
+   */
+  private static final double HEIR_DOUBT = 0.15;
+
   /** What a region weighs with no traffic, so that an idle cluster is even by count. */
   private static final double IDLE_BYTES_PER_SECOND = 64;
 
@@ -108,15 +115,16 @@ public final class Placer {
 
   /** The best node to move a region to, among those allowed. */
   public @Nullable Member targetFor(Region region, Predicate<Member> allowed) {
-    return leaderFor(region, allowed, HOME_BONUS);
+    return leaderFor(region, allowed, HOME_BONUS, 1);
   }
 
   /** The same for a failover. It favours no zone, since the rest of that may be failing too. */
   public @Nullable Member leaderFor(Region region, Predicate<Member> allowed) {
-    return leaderFor(region, allowed, 0);
+    return leaderFor(region, allowed, 0, HEIR_DOUBT);
   }
 
-  private @Nullable Member leaderFor(Region region, Predicate<Member> allowed, double homeBonus) {
+  private @Nullable Member leaderFor(
+      Region region, Predicate<Member> allowed, double homeBonus, double doubt) {
     double regionWeight = weight(region, roster.get(region.placement.leader()));
     List<String> followers = region.placement.followers();
     return lowest(
@@ -125,7 +133,7 @@ public final class Placer {
             weight(node)
                 - bonus(region, regionWeight, node, homeBonus)
                 - (followers.contains(node.id()) ? mean * FOLLOWER_BONUS : 0)
-                + (node.avoidUntil > now || node.storage.storeTroubled() ? mean : 0));
+                + (node.avoidUntil > now || node.storage.storeTroubled() ? mean * doubt : 0));
   }
 
   /** The best further follower: in another zone than the leader if possible, and least followed. */

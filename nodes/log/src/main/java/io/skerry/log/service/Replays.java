@@ -13,17 +13,25 @@ import io.skerry.logclient.LogMessage.Unserved.Cause;
 import io.skerry.logclient.RegionState;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 
 /**
  * Serves committed entries to storage nodes from any of a node's replicas, leading or not. Each
- * client has one read in the queue at most, and always hears why it has no entries.
+ * client has one round of reads in the queue at most, and always hears why it has no entries.
  */
 public final class Replays {
   static final int MAX_PAGE_BYTES = 8 << 20;
 
   private record Queued(Replica replica, LogMessage.Read read) {}
 
-  private final Map<Address, Queued> queued = new LinkedHashMap<>();
+  /** A client's reads that came together. No more join them after the next tick. */
+  private static final class Round {
+    final SequencedMap<Long, Queued> reads = new LinkedHashMap<>();
+    boolean open = true;
+  }
+
+  private final Map<Address, Round> queued = new LinkedHashMap<>();
   private final Clients clients;
   private final Metrics.Counter replayedBytes;
 
@@ -42,7 +50,7 @@ public final class Replays {
     RegionIndex region = replica.log().region(read.region());
     long from = read.fromSequence();
     Queued asked = new Queued(replica, read);
-    Queued earlier = queued.get(client);
+    Round earlier = queued.get(client);
     // A replica that a forced recovery left out may hold other entries, but only of lower epochs.
     if (region == null
         || read.maxBytes() <= 0
@@ -54,23 +62,28 @@ public final class Replays {
       answer(client, asked, state, Slice.EMPTY);
     } else if (from >= state.nextSequence() || from <= region.floor()) {
       tell(client, asked, Cause.BEHIND);
-    } else if (earlier == null) {
+    } else if (earlier != null && earlier.reads.containsKey(read.id())) {
+      return;
+    } else if (earlier == null
+        || (earlier.open && earlier.reads.size() < LogMessage.Read.ROUND_MAX)) {
       enqueue(client, asked, region, state);
-    } else if (earlier.read.id() != read.id()) {
+    } else {
       tell(client, asked, Cause.FULL);
     }
   }
 
   /** To be called ten times a second. A disk that hangs reports nothing, so others are asked. */
   public void tick(LogStore store) {
+    queued.values().forEach(round -> round.open = false);
     if (store.readsMoving()) {
-      queued.forEach((client, asked) -> tell(client, asked, Cause.QUEUED));
+      queued.forEach(
+          (client, round) -> tell(client, round.reads.lastEntry().getValue(), Cause.QUEUED));
     }
   }
 
   private void enqueue(Address client, Queued asked, RegionIndex region, RegionState state) {
     long from = asked.read.fromSequence();
-    queued.put(client, asked);
+    queued.computeIfAbsent(client, _ -> new Round()).reads.put(asked.read.id(), asked);
     boolean taken =
         asked
             .replica
@@ -83,7 +96,7 @@ public final class Replays {
                 state.nextSequence() - 1,
                 Math.min(asked.read.maxBytes(), MAX_PAGE_BYTES),
                 entries -> {
-                  queued.remove(client);
+                  dequeue(client, asked);
                   if (entries.length() > 0) {
                     answer(client, asked, state, entries);
                   } else if (from <= region.floor()) {
@@ -94,8 +107,16 @@ public final class Replays {
                   }
                 });
     if (!taken) {
-      queued.remove(client);
+      dequeue(client, asked);
       tell(client, asked, Cause.FULL);
+    }
+  }
+
+  private void dequeue(Address client, Queued asked) {
+    Round round = Objects.requireNonNull(queued.get(client));
+    round.reads.remove(asked.read.id());
+    if (round.reads.isEmpty()) {
+      queued.remove(client);
     }
   }
 

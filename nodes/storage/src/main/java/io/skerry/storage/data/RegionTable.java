@@ -91,6 +91,11 @@ public final class RegionTable {
     return lacking;
   }
 
+  /** About what the table that it lacks will take. */
+  public long loadedBytes() {
+    return manifest.get().table().orElseThrow().heapBytes();
+  }
+
   /** A job for any thread, whose result is for {@link #onLoaded}. */
   public StoreLoad.Job<SeriesTable> loading() {
     StoredTable stored = manifest.get().table().orElseThrow();

@@ -11,6 +11,7 @@ import io.skerry.rows.Digests;
 import io.skerry.rows.PackedTexts;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -158,10 +159,13 @@ public record StoredTable(
     table
         .texts()
         .reserve(state.count, segments.stream().mapToInt(Segment::bytes).sum() + tail.length());
+    Map<String, byte[]> fetched =
+        store.getAll(
+            segments.stream().filter(each -> table.count() < each.end).map(Segment::name).toList());
     int first = 0;
     for (Segment segment : segments) {
       if (table.count() < segment.end) {
-        add(fetch(store, segment, onUnsound), first, table);
+        add(textsOf(segment, fetched, store, onUnsound), first, table);
       }
       first = segment.end;
     }
@@ -175,11 +179,15 @@ public record StoredTable(
     throw new MalformedException(objects() + " are not the table that their manifest describes");
   }
 
-  private static Slice fetch(ObjectStore store, Segment segment, Consumer<String> onUnsound)
+  /** The second copy is fetched only if the first is unsound. */
+  private static Slice textsOf(
+      Segment segment, Map<String, byte[]> fetched, ObjectStore store, Consumer<String> onUnsound)
       throws IOException {
     for (String key : segment.copies()) {
       try {
-        return FORMAT.decode(store.get(key).orElse(new byte[0])).packed;
+        Optional<byte[]> stored =
+            key.equals(segment.name) ? Optional.ofNullable(fetched.get(key)) : store.get(key);
+        return FORMAT.decode(stored.orElse(new byte[0])).packed;
       } catch (MalformedException _) {
         onUnsound.accept(key);
       }

@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.UnaryOperator;
 
 /**
  * Fetches the files that rules will read, while a region that comes to this node is being replayed,
@@ -24,17 +25,24 @@ import java.util.SequencedSet;
  */
 public final class CacheWarmer {
   private static final Duration SILENCE = Duration.ofSeconds(3);
-  private static final int RUNNING_MAX = 8;
+  private static final int PLACES = 32;
+
+  /** A small file's fetch is mostly latency, and takes one place. */
+  private static final int SMALL_BYTES = 256 << 10;
+
+  private static final int PLACES_OF_LARGE = 4;
+
+  private record Job(Prefetch fetch, int places) {}
 
   /** One region's fetches. */
   final class Warming {
-    private final Deque<Prefetch> waiting;
+    private final Deque<Job> waiting;
     private final Runnable onDone;
     private int unfinished;
     private boolean failed;
     private boolean cancelled;
 
-    private Warming(List<Prefetch> jobs, Runnable onDone) {
+    private Warming(List<Job> jobs, Runnable onDone) {
       waiting = new ArrayDeque<>(jobs);
       this.onDone = onDone;
       unfinished = jobs.size();
@@ -68,12 +76,15 @@ public final class CacheWarmer {
 
   private final Services services;
   private final ResultKeeper results;
+  private final TableLoads tables;
   private final Loop loop;
   private final SequencedSet<Warming> queue = new LinkedHashSet<>();
-  private int running;
+  private int placesTaken;
   private long progressNanos;
 
-  public CacheWarmer(Services services, ResultKeeper results) {
+  public CacheWarmer(Services services, ResultKeeper results, TableLoads tables) {
+    this.tables = tables;
+    tables.whenNoneWaits(this::fill);
     this.results = results;
     this.services = services;
     loop = services.loop();
@@ -85,11 +96,15 @@ public final class CacheWarmer {
       results.load(data);
     }
     String manifest = data.checkpoint().key();
-    return run(
-        services.files().prefetchesForRules(data.manifest().files()).stream()
-            .<Prefetch>map(file -> guard -> unlessLost(file, guard, manifest))
-            .toList(),
-        onDone);
+    return run(jobsFor(data, file -> guard -> unlessLost(file, guard, manifest)), onDone);
+  }
+
+  private List<Job> jobsFor(RegionData data, UnaryOperator<Prefetch> wrap) {
+    return services.files().prefetchesForRules(data.manifest().files()).stream()
+        .map(
+            file ->
+                new Job(wrap.apply(file), file.wholeBytes() < SMALL_BYTES ? 1 : PLACES_OF_LARGE))
+        .toList();
   }
 
   /** If the store gives the manifest, the fault is the file's, and the old leader has it too. */
@@ -108,11 +123,10 @@ public final class CacheWarmer {
 
   /** Nothing waits for this. It also gets the table, which a follower never has to load. */
   Warming forFollower(RegionData data) {
-    List<Prefetch> jobs =
-        new ArrayList<>(services.files().prefetchesForRules(data.manifest().files()));
+    List<Job> jobs = new ArrayList<>(jobsFor(data, UnaryOperator.identity()));
     List<String> objects = data.objectsToOpen();
     if (!objects.isEmpty()) {
-      jobs.add(_ -> renew(objects));
+      jobs.add(new Job(_ -> renew(objects), PLACES_OF_LARGE));
     }
     return run(jobs, () -> {});
   }
@@ -126,7 +140,7 @@ public final class CacheWarmer {
     }
   }
 
-  private Warming run(List<Prefetch> jobs, Runnable onDone) {
+  private Warming run(List<Job> jobs, Runnable onDone) {
     Warming warming = new Warming(jobs, onDone);
     if (!warming.isDone()) {
       queue.add(warming);
@@ -135,29 +149,31 @@ public final class CacheWarmer {
     return warming;
   }
 
+  /** Tables go first, since their regions' keys are spelled out until they have come. */
   private void fill() {
-    while (running < RUNNING_MAX && !queue.isEmpty()) {
+    while (placesTaken < PLACES && !queue.isEmpty() && !tables.keepsSomeWaiting()) {
       Warming warming = queue.getFirst();
-      Prefetch job = warming.waiting.remove();
+      Job job = warming.waiting.remove();
       if (warming.waiting.isEmpty()) {
         queue.removeFirst();
       }
-      if (running++ == 0) {
+      if (placesTaken == 0) {
         progressNanos = loop.nowNanos();
       }
+      placesTaken += job.places;
       loop.offload(
           Loop.Pool.FETCH,
-          () -> job.run(ScanGuard.NONE),
+          () -> job.fetch.run(ScanGuard.NONE),
           _ -> {
             progressNanos = loop.nowNanos();
-            onEnd(warming::onFetched);
+            onEnd(job, warming::onFetched);
           },
-          _ -> onEnd(warming::onFailed));
+          _ -> onEnd(job, warming::onFailed));
     }
   }
 
-  private void onEnd(Runnable outcome) {
-    running--;
+  private void onEnd(Job job, Runnable outcome) {
+    placesTaken -= job.places;
     outcome.run();
     fill();
   }

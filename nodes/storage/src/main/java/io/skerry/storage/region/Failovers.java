@@ -3,6 +3,7 @@ package io.skerry.storage.region;
 import io.skerry.base.Invariant;
 import io.skerry.base.env.Loop;
 import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.Set;
 
 /**
@@ -22,9 +23,16 @@ public final class Failovers {
 
   private static final long OTHERS_NANOS = 500_000_000;
 
+  /** The log's requests for flushes wait for a replay no longer than this. */
+  private static final long RECOVERY_NANOS = 10_000_000_000L;
+
   private final Loop loop;
   private final ActiveGatewayCheck vouching;
   private final Set<Region> claimed = new LinkedHashSet<>();
+
+  /** Those that have failed over, and have not been seen to be level with the log since. */
+  private final SequencedSet<Region> recovering = new LinkedHashSet<>();
+
   private int underWay;
   private long beganNanos;
   private long othersDoneNanos;
@@ -55,6 +63,11 @@ public final class Failovers {
     } else {
       claimed.remove(region);
     }
+    if (next instanceof Leader leader && leader.claim().from().isEmpty()) {
+      recovering.add(region);
+    } else {
+      recovering.remove(region);
+    }
     if (underWay == 0) {
       beganNanos = loop.nowNanos();
     }
@@ -65,9 +78,33 @@ public final class Failovers {
     Invariant.check(underWay >= 0, "no more failovers end than have begun");
   }
 
-  boolean holdUpReplay() {
-    return (underWay > 0 && loop.nowNanos() - beganNanos < LONGEST_NANOS)
-        || loop.nowNanos() - othersDoneNanos < 0;
+  /**
+   * Whether flushes that only trim the log should wait. The keys that heirs log in full use up a
+   * topic's budget in seconds, and flushing all of its regions would take the cores from the replay
+   * that ends this.
+   */
+  boolean holdUpTrimming() {
+    while (!recovering.isEmpty() && !isRecovering(recovering.getFirst())) {
+      recovering.removeFirst();
+    }
+    return !recovering.isEmpty();
+  }
+
+  private boolean isRecovering(Region region) {
+    return region.role() instanceof Leader leader
+        && loop.nowNanos() - leader.claim().sinceNanos() < RECOVERY_NANOS
+        && leader.intake().behind()
+        && region.canReplay();
+  }
+
+  /** Whether manifests and tables should wait. */
+  boolean holdUpLoads() {
+    return underWay > 0 && loop.nowNanos() - beganNanos < LONGEST_NANOS;
+  }
+
+  /** Pages also wait for other nodes' claims, which need the log and not the store. */
+  boolean holdUpPages() {
+    return holdUpLoads() || loop.nowNanos() - othersDoneNanos < 0;
   }
 
   private static int count(Role role) {

@@ -73,7 +73,7 @@ public final class Region {
     reporter = new Reporter(id, workers.controller());
     epochCheck = new EpochCheck(id, services, this::learn);
     owedDeletes = new OwedDeletes(id, services);
-    replayer = new Replayer(this, services, workers.pageLoads());
+    replayer = new Replayer(this, services, workers);
   }
 
   public int id() {
@@ -279,26 +279,29 @@ public final class Region {
   }
 
   private boolean hasRoomForTable() {
-    long toLoad =
-        data.table().isLacking()
-            ? data.manifest().table().orElseThrow().heapBytes() - data.table().bytes()
-            : 0;
+    long toLoad = data.table().isLacking() ? data.table().loadedBytes() - data.table().bytes() : 0;
     return services.memory().mayLoadTable(toLoad, role instanceof Role.Following);
   }
 
   /** Whether it is claimed here, and has a replay ahead that nothing stops. */
   boolean owesReplay() {
     return role instanceof Leader leader
-        ? leader.replaying() && mayReplay() && !awaitsStore() && !data.unreadable()
+        ? leader.replaying() && canReplay()
         : role instanceof Role.Claiming;
   }
 
+  boolean canReplay() {
+    return mayReplay() && !awaitsStore() && !data.unreadable();
+  }
+
   boolean yieldsToFailovers() {
-    return !(role instanceof Role.Following) && workers.failovers().holdUpReplay();
+    Failovers failovers = workers.failovers();
+    return !(role instanceof Role.Following)
+        && (data.table().isLacking() ? failovers.holdUpLoads() : failovers.holdUpPages());
   }
 
   boolean defersManifest() {
-    return role.mayDeferManifest() && workers.failovers().holdUpReplay();
+    return role.mayDeferManifest() && workers.failovers().holdUpLoads();
   }
 
   /** Neither the store nor this node's disk gives it the manifest or the table. */
@@ -738,9 +741,11 @@ public final class Region {
 
     @Override
     public void onFlushWanted() {
-      if (data.buffers().frozen().isEmpty()) {
-        if (data.applier().awaitsFreeze()
-            && services.log().congested(services.context().cluster().topicOf(id))) {
+      boolean congested = services.log().congested(services.context().cluster().topicOf(id));
+      boolean hasRoom = !congested && services.log().headroomBytes() == Long.MAX_VALUE;
+      // The log asks again.
+      if (data.buffers().frozen().isEmpty() && !(hasRoom && workers.failovers().holdUpTrimming())) {
+        if (data.applier().awaitsFreeze() && congested) {
           // The entries that the flush waits for may need the room that it is to free.
           data.applier().freeze();
         }

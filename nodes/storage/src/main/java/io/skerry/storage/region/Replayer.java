@@ -10,6 +10,7 @@ import io.skerry.storage.data.RegionData;
 import io.skerry.storage.data.Stage;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.services.Backoff;
+import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
 import io.skerry.storage.services.StoreLoad;
 import java.time.Duration;
@@ -46,6 +47,7 @@ final class Replayer {
   private final Region region;
   private final RegionData data;
   private final Services services;
+  private final TableLoads tables;
   private final PageLoads loads;
   private final WaiverCheck waiver;
   private final Backoff backoff = new Backoff();
@@ -62,8 +64,9 @@ final class Replayer {
   private boolean busy;
   private boolean closed;
 
-  Replayer(Region region, Services services, PageLoads loads) {
-    this.loads = loads;
+  Replayer(Region region, Services services, Workers workers) {
+    tables = workers.tableLoads();
+    loads = workers.pageLoads();
     this.region = region;
     this.services = services;
     data = region.data();
@@ -91,10 +94,12 @@ final class Replayer {
       pause(LEADER_ROOM_POLL, this::proceed);
     } else if (!region.mayReplay()) {
       awaitRoom();
-    } else if (data.table().isLacking()) {
+    } else if (!data.table().isLacking()) {
+      readPage();
+    } else if (tables.hasRoom()) {
       loadTable();
     } else {
-      readPage();
+      awaitOtherTables();
     }
   }
 
@@ -120,6 +125,7 @@ final class Replayer {
   }
 
   private void stepEnded() {
+    data.setAwaitsLog(false);
     interrupt = null;
     busy = false;
   }
@@ -153,16 +159,27 @@ final class Replayer {
         .start(MANIFEST_PATIENCE);
   }
 
+  private void awaitOtherTables() {
+    data.setAwaitsLog(true);
+    Runnable resume =
+        () -> {
+          stepEnded();
+          proceed();
+        };
+    waitFor(tables.await(region.role() instanceof Leader, resume));
+  }
+
   /** The region takes writes meanwhile, and reads wait only if there are entries to apply. */
   private void loadTable() {
     busy = true;
     data.setAwaitsLog(true);
+    Runnable onEnd = tables.begin(data.table().loadedBytes());
     new StoreLoad<>(
             services,
             data.table().loading(),
             table -> {
+              onEnd.run();
               stepEnded();
-              data.setAwaitsLog(false);
               backoff.reset();
               if (!closed) {
                 region.onTable(table);
@@ -171,7 +188,7 @@ final class Replayer {
             },
             region::onStoreStalled,
             failure -> {
-              data.setAwaitsLog(false);
+              onEnd.run();
               services.metrics().storeFailures.increment();
               if (!backoff.failing()) {
                 LOG.warn(
@@ -230,7 +247,8 @@ final class Replayer {
   /** The page is waited for however long it takes, and the region takes writes meanwhile. */
   private void readPage() {
     long from = data.applied() + 1;
-    int maxBytes = services.memory().pageBytes();
+    MemoryBudget memory = services.memory();
+    int maxBytes = region.role() instanceof Leader ? memory.leaderPageBytes() : memory.pageBytes();
     long epoch = region.known().epoch();
     busy = true;
     data.setAwaitsLog(true);
@@ -383,8 +401,10 @@ final class Replayer {
       Buffer live = data.buffers().live();
       if (elsewhere && live != null) {
         busy = true;
-        loads.start(
+        data.setAwaitsLog(true);
+        loads.add(
             live,
+            bytes,
             () -> {
               stepEnded();
               proceed();

@@ -12,4 +12,5 @@ public record Workers(
     FileWorkers files,
     Failovers failovers,
     CacheWarmer warmer,
+    TableLoads tableLoads,
     PageLoads pageLoads) {}

@@ -23,6 +23,9 @@ public final class MemoryBudget {
    */
   private static final int MAX_PAGE_BYTES = 256 << 10;
 
+  /** Other threads load most of such a page, so it holds up the loop for little longer. */
+  private static final int MAX_LEADER_PAGE_BYTES = 1 << 20;
+
   private static final long MIN_IN_FLIGHT_BYTES = 4 << 20;
 
   private static final long MAX_UNHEARD_BYTES = 2 << 20;
@@ -330,6 +333,25 @@ public final class MemoryBudget {
   /** How much of the log one read asks for. */
   public int pageBytes() {
     return Math.clamp(limit / 128, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+  }
+
+  /**
+   * The same for a leader. Its reads wait, and a log node sends it one page for each round trip.
+   */
+  public int leaderPageBytes() {
+    return hasPlentyOfRoom()
+        ? Math.clamp(limit / 128, MIN_PAGE_BYTES, MAX_LEADER_PAGE_BYTES)
+        : pageBytes();
+  }
+
+  /** Replayed pages of this size together may wait for other threads to load them. */
+  public long unloadedPageBytes() {
+    return limit / 32;
+  }
+
+  /** Tables of this size together are loaded side by side. */
+  public long tableLoadBytes() {
+    return Math.min(limit / 64, 8 << 20);
   }
 
   public boolean mayApply() {

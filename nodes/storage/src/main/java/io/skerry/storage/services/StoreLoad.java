@@ -55,7 +55,9 @@ public final class StoreLoad<T> {
   public void start(Duration storeFirst) {
     patience = services.loop().after(storeFirst, this::tryCopies);
     ObjectStore store = services.files().kept().keeping();
-    services.loop().offload(Loop.Pool.IO, () -> job.run(store), this::succeed, this::onStoreFailed);
+    services
+        .loop()
+        .offload(Loop.Pool.OPEN, () -> job.run(store), this::succeed, this::onStoreFailed);
   }
 
   /** Whether the store has answered that an object is missing, or has given a damaged one. */
@@ -76,7 +78,7 @@ public final class StoreLoad<T> {
     if (!readsCopies && !ended) {
       readsCopies = true;
       ObjectStore copies = services.files().kept().copies();
-      // Calls to a store that hangs may have every thread for short calls.
+      // Calls to a store that hangs may have every thread for loads.
       services
           .loop()
           .offload(Loop.Pool.FLUSH, () -> job.run(copies), this::succeed, _ -> onNoCopy());
