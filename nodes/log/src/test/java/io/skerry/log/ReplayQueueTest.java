@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.Role;
 import io.skerry.log.store.LogSettings;
+import io.skerry.logclient.Log;
 import io.skerry.logclient.LogMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,7 +83,7 @@ class ReplayQueueTest {
   @Test
   void smallPagesShareARoundTripAndTheRoomOfTwoPages() {
     int pageBytes = 64 << 10;
-    client.run(() -> client.replay(0, ENTRIES - 1, pageBytes, 0, replayed::add));
+    client.run(() -> replayLastEntry(0, pageBytes));
     cluster.await("a small page", () -> replayed.size() == 1);
     List<LogMessage.Read> asked = new ArrayList<>();
     cluster
@@ -100,16 +101,13 @@ class ReplayQueueTest {
       cluster.world.network().delay(id, LogMessage.Entries.class, Duration.ofMillis(200));
     }
     client.run(
-        () ->
-            IntStream.range(0, REGIONS)
-                .forEach(
-                    region -> client.replay(region, ENTRIES - 1, pageBytes, 0, replayed::add)));
-    cluster.world.runFor(Duration.ofMillis(790));
+        () -> IntStream.range(0, REGIONS).forEach(region -> replayLastEntry(region, pageBytes)));
+    cluster.world.runFor(Duration.ofMillis(390));
 
-    assertThat(replayed).hasSize(1 + REGIONS);
+    assertThat(replayed).hasSize(1 + REGIONS).containsOnly(1L);
     assertThat(asked).hasSize(REGIONS);
     assertThat(asked.stream().mapToInt(LogMessage.Read::maxBytes).sum())
-        .isLessThanOrEqualTo(2 * 2 * pageBytes);
+        .isLessThanOrEqualTo(2 * pageBytes);
   }
 
   /** Otherwise its client would never ask that node for a page of any topic again. */
@@ -161,6 +159,23 @@ class ReplayQueueTest {
     cluster.await("the loss to be known", () -> client.lost.contains(0));
     assertThat(replayed).isEmpty();
     assertThat(client.readAll(1, ONE_ENTRY)).isEqualTo(ENTRIES);
+  }
+
+  private void replayLastEntry(int region, int pageBytes) {
+    var listener =
+        new Log.ReplayListener() {
+          @Override
+          public void onTurn() {}
+
+          @Override
+          public void onPage(Log.Page page) {
+            replayed.add((long) page.entries().size());
+          }
+
+          @Override
+          public void onLost(long through) {}
+        };
+    var _ = client.log.replay(region, ENTRIES, pageBytes, 0, listener);
   }
 
   private void replayAll(Client reader) {
