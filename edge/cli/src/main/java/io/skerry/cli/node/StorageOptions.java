@@ -17,6 +17,7 @@ import picocli.CommandLine.Option;
 
 /** A storage node's settings. */
 public final class StorageOptions implements RoleOptions {
+  private static final int SCANS_MAX = 12;
   private static final StorageSettings DEFAULTS = StorageSettings.defaults();
   private static final ByteSize MIN_WRITE_BUFFER = new ByteSize(1 << 20);
 
@@ -73,24 +74,26 @@ public final class StorageOptions implements RoleOptions {
       names = "--query-parallelism",
       paramLabel = "N",
       description =
-          "Long scans that a storage node runs at once (default: half the cores, up to 12)."
-              + " Scans of history get twice as many threads while cores are idle.")
+          "Long scans that a storage node runs at once (default: two thirds of the cores, up to 12;"
+              + " under `up`, all nodes share half). Scans of history get twice as many threads"
+              + " while cores are idle.")
   @Nullable Integer queryParallelism;
 
   /** Divides the default for long scans among the nodes that share this machine's cores. */
   public void shareMachineAmong(int nodes) {
-    queryParallelism = scansAmong(nodes);
+    if (queryParallelism == null) {
+      queryParallelism = scansEach(Runtime.getRuntime().availableProcessors(), nodes);
+    }
   }
 
-  private int scansAmong(int nodes) {
-    return queryParallelism != null
-        ? queryParallelism
-        : scansEach(Runtime.getRuntime().availableProcessors(), nodes);
+  /** For a node with a machine of its own. Its loop and short scans keep a core at least. */
+  static int scansAlone(int cores) {
+    return Math.clamp(Math.min(cores - 1, Math.ceilDiv(2 * cores, 3)), 1, SCANS_MAX);
   }
 
   /** Rounds up, or the nodes together could be left with as little as a quarter of the cores. */
   static int scansEach(int cores, int nodes) {
-    return Math.clamp(Math.ceilDiv(cores / 2, nodes), 1, 12);
+    return Math.clamp(Math.ceilDiv(cores / 2, nodes), 1, SCANS_MAX);
   }
 
   @Override
@@ -169,7 +172,10 @@ public final class StorageOptions implements RoleOptions {
                 .reads()
                 .withMemoryBytes(scanBytes)
                 .withResultCacheBytes(resultCache != null ? resultCache.bytes() : spareBytes / 8)
-                .withParallelism(scansAmong(1)))
+                .withParallelism(
+                    queryParallelism != null
+                        ? queryParallelism
+                        : scansAlone(Runtime.getRuntime().availableProcessors())))
         .withFlushAge(flushAge.duration())
         .withDeletionDelay(deletionDelay.duration());
   }

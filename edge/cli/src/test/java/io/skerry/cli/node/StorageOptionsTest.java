@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.cli.options.ByteSize;
 import io.skerry.storage.services.StorageSettings;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StorageOptionsTest {
@@ -31,6 +32,12 @@ class StorageOptionsTest {
   void noHeapLetsAMergeWriteMoreThanAFileCanHold() {
     assertThat(options.settings(128L << 30).lsm().mergeHeapBytes() / 3)
         .isLessThan(Integer.MAX_VALUE / 2);
+  }
+
+  @Test
+  void aNodeWithAMachineOfItsOwnScansOnMostOfItsCores() {
+    assertThat(IntStream.of(1, 2, 3, 5, 8, 64).map(StorageOptions::scansAlone))
+        .containsExactly(1, 1, 2, 4, 6, 12);
   }
 
   @Test

@@ -5,14 +5,16 @@ import io.skerry.base.env.Metrics;
 import io.skerry.query.protocol.FairQueue;
 import io.skerry.query.protocol.ReadClient;
 import io.skerry.query.protocol.ReadClient.Rank;
-import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Admits a node's scans of one size, a few at a time, from a {@link FairQueue}. If all ran at once,
- * all would hold memory and all would be late together. A scan that outranks all those admitted is
- * admitted beyond the limit, since they may run for minutes.
+ * all would hold memory and all would be late together.
+ *
+ * <p>Scans of a lower rank take no place from a higher one. They get few turns on the threads, so
+ * under overload they would come to hold every place. For the same reason a scan that outranks all
+ * those admitted need not wait for memory.
  *
  * <p>Only {@link #tryAdmit} and {@link #admitAnyway} may be called off the loop.
  */
@@ -42,9 +44,7 @@ final class ScanQueue {
    * Admits a scan that has just reached this size, if that passes over none that should go first.
    */
   synchronized boolean tryAdmit(ReadClient client) {
-    boolean admit =
-        (queue.isEmpty() && hasRoom())
-            || (queue.size(client.rank()) == 0 && outranksAdmitted(client.rank()));
+    boolean admit = !queue.hasAnyFrom(client.rank()) && hasRoomFor(client.rank());
     if (admit) {
       count(client, 1);
     }
@@ -62,12 +62,12 @@ final class ScanQueue {
     Invariant.check(admittedByRank[client.rank().ordinal()] >= 0, "only an admitted scan leaves");
   }
 
-  private boolean outranksAdmitted(Rank rank) {
-    return admitted > 0 && Arrays.stream(admittedByRank, 0, rank.ordinal() + 1).sum() == 0;
-  }
-
-  private boolean hasRoom() {
-    return admitted == 0 || (admitted < limit && hasMemory.getAsBoolean());
+  private boolean hasRoomFor(Rank rank) {
+    int rivals = 0;
+    for (int higher = 0; higher <= rank.ordinal(); higher++) {
+      rivals += admittedByRank[higher];
+    }
+    return rivals == 0 || (rivals < limit && hasMemory.getAsBoolean());
   }
 
   synchronized void enqueue(Waiter waiter) {
@@ -109,12 +109,16 @@ final class ScanQueue {
     }
   }
 
+  /** The lower ranks get their few turns at the places that are free to all. */
   private @Nullable Waiter takeNext() {
+    if (!queue.isEmpty() && hasRoomFor(Rank.LOW)) {
+      return queue.removeNext();
+    }
     for (Rank rank : Rank.values()) {
-      if (queue.size(rank) > 0 && outranksAdmitted(rank)) {
+      if (queue.size(rank) > 0 && hasRoomFor(rank)) {
         return queue.removeNext(rank);
       }
     }
-    return !queue.isEmpty() && hasRoom() ? queue.removeNext() : null;
+    return null;
   }
 }

@@ -5,6 +5,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.protocol.FairQueue;
 import io.skerry.query.protocol.ReadClient;
+import io.skerry.query.protocol.ReadClient.Rank;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -17,7 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  *
  * <p>A scan of many regions has the long lane from its start, however little each of them holds.
  *
- * <p>In each lane the clients take turns by their ranks.
+ * <p>In each lane the clients take turns by their ranks, which count for more than a scan's size.
  *
  * <p>A slice gives up its place if it proves long before it can end. One that waits for the object
  * store never keeps its place, so that scans of buffers and cached files go on while the store
@@ -139,6 +140,8 @@ final class SliceScheduler {
   private final class Lane {
     private final FairQueue<Job> glances = new FairQueue<>();
     private final FairQueue<Job> waiting;
+    private final int turnsPerRound;
+    private int turnsInRound;
     private int glancesInARow;
     private final Loop.Pool pool;
     private int free;
@@ -147,8 +150,9 @@ final class SliceScheduler {
 
     Lane(int width, Loop.Pool pool) {
       this.pool = pool;
-      waiting =
-          pool == Loop.Pool.LONG_QUERY ? new FairQueue<>(LONG_TURNS_PER_ROUND) : new FairQueue<>();
+      turnsPerRound =
+          pool == Loop.Pool.LONG_QUERY ? LONG_TURNS_PER_ROUND : FairQueue.TURNS_PER_ROUND;
+      waiting = new FairQueue<>(turnsPerRound);
       free = width;
     }
 
@@ -174,13 +178,24 @@ final class SliceScheduler {
       starting = true;
       while (free > 0 && !(glances.isEmpty() && waiting.isEmpty())) {
         free--;
-        boolean glance =
-            !glances.isEmpty() && (waiting.isEmpty() || glancesInARow < GLANCES_IN_A_ROW);
-        glancesInARow = glance && !waiting.isEmpty() ? glancesInARow + 1 : 0;
-        (glance ? glances : waiting).removeNext().start(new Place(this));
+        (isTurnOfGlance() ? glances : waiting).removeNext().start(new Place(this));
       }
       starting = false;
       hasWaiting = !(glances.isEmpty() && waiting.isEmpty());
+    }
+
+    private boolean isTurnOfGlance() {
+      if (glances.isEmpty() || waiting.isEmpty()) {
+        glancesInARow = 0;
+        return waiting.isEmpty();
+      }
+      boolean hasUrgent = glances.hasAnyFrom(Rank.RULE);
+      if (hasUrgent != waiting.hasAnyFrom(Rank.RULE)) {
+        turnsInRound = (turnsInRound + 1) % turnsPerRound;
+        return hasUrgent == (turnsInRound != 0);
+      }
+      glancesInARow = (glancesInARow + 1) % (GLANCES_IN_A_ROW + 1);
+      return glancesInARow != 0;
     }
   }
 

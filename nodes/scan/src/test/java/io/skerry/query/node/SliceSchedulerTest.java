@@ -56,6 +56,27 @@ class SliceSchedulerTest {
   }
 
   @Test
+  void aShortRuleGoesAheadOfPanelsGlancesButLeavesThemSomeTurns() {
+    List<ReadClient> turns = new ArrayList<>();
+    for (int place = 0; place < 2; place++) {
+      scheduler.submit(RULES, started::add, Size.GLANCE, Kind.USUAL, false);
+    }
+    for (int slice = 0; slice < 80; slice++) {
+      boolean isRule = slice % 2 == 0;
+      ReadClient client = isRule ? RULES : ReadClient.UNKNOWN;
+      SliceScheduler.Job job =
+          place -> {
+            turns.add(client);
+            place.end();
+          };
+      scheduler.submit(client, job, isRule ? Size.SHORT : Size.GLANCE, Kind.USUAL, false);
+    }
+    started.getFirst().end();
+
+    assertThat(turns.subList(0, 32)).filteredOn(RULES::equals).hasSize(30);
+  }
+
+  @Test
   void urgentScansTakeOneThreadAndLeaveItOnceTheyAreLong() {
     for (Size size : List.of(Size.GLANCE, Size.SHORT, Size.LONG)) {
       scheduler.submit(RULES, started::add, size, Kind.URGENT, false);

@@ -17,7 +17,7 @@ import java.util.SequencedSet;
  * within a token the senders. One sender's items stay in order.
  */
 public final class FairQueue<T> {
-  private static final int TURNS_PER_ROUND = 16;
+  public static final int TURNS_PER_ROUND = 16;
 
   /** One token's items of one rank. The sender whose turn it is comes first. */
   private static final class TokenQueue<T> {
@@ -56,6 +56,16 @@ public final class FairQueue<T> {
 
   public boolean isEmpty() {
     return size == 0;
+  }
+
+  /** Whether it has an item of this rank or a higher one. */
+  public boolean hasAnyFrom(Rank rank) {
+    for (int higher = 0; higher <= rank.ordinal(); higher++) {
+      if (ranks.get(higher).size > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public void addLast(ReadClient client, T item) {

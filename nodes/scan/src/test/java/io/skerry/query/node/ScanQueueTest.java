@@ -1,0 +1,73 @@
+package io.skerry.query.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.env.Metrics;
+import io.skerry.query.protocol.ReadClient;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ScanQueueTest {
+  private static final ReadClient RULES = new ReadClient(ReadClient.Rank.RULE, "", 0);
+  private static final ReadClient PANELS = ReadClient.UNKNOWN;
+  private static final int PLACES = 4;
+
+  private boolean hasMemory = true;
+  private final ScanQueue queue =
+      new ScanQueue(PLACES, () -> hasMemory, Metrics.NONE.gauge("queued", ""));
+  private final List<ReadClient> admitted = new ArrayList<>();
+
+  private void arrive(ReadClient from, int count) {
+    for (int scan = 0; scan < count; scan++) {
+      if (queue.tryAdmit(from)) {
+        admitted.add(from);
+      } else {
+        queue.enqueue(
+            new ScanQueue.Waiter() {
+              @Override
+              public ReadClient client() {
+                return from;
+              }
+
+              @Override
+              public void onAdmitted(ScanQueue by) {
+                admitted.add(from);
+              }
+            });
+      }
+    }
+  }
+
+  @Test
+  void panelsThatHoldEveryPlaceTakeNoneFromRules() {
+    arrive(PANELS, 20);
+    arrive(RULES, 20);
+    assertThat(admitted).filteredOn(PANELS::equals).hasSize(PLACES);
+    assertThat(admitted).filteredOn(RULES::equals).hasSize(PLACES);
+
+    admitted.clear();
+    queue.leave(PANELS);
+    queue.leave(RULES);
+    assertThat(admitted).containsExactly(RULES);
+  }
+
+  @Test
+  void withoutMemoryOneRuleIsAdmittedBesidePanels() {
+    arrive(PANELS, 2);
+    hasMemory = false;
+    arrive(PANELS, 2);
+    arrive(RULES, 3);
+    assertThat(admitted).containsExactly(PANELS, PANELS, RULES);
+  }
+
+  @Test
+  void aBacklogOfRulesLeavesPanelsOneTurnIn16() {
+    arrive(RULES, 100);
+    arrive(PANELS, 100);
+    for (int ended = 0; ended < 64; ended++) {
+      queue.leave(admitted.get(ended));
+    }
+    assertThat(admitted).filteredOn(PANELS::equals).hasSize(4);
+  }
+}
