@@ -23,6 +23,9 @@ final class Entry {
   final long madeNanos;
   final long heapBytes;
 
+  /** What a step took to compute, in points. Zero for one that came from another node. */
+  final long stepPoints;
+
   /** For one that came from the store: the times at which it does not hold even at its version. */
   private final @Nullable ChangedTimes stale;
 
@@ -33,6 +36,7 @@ final class Entry {
       boolean joinsCopies,
       List<Partial> partials,
       long madeNanos,
+      long stepPoints,
       @Nullable ChangedTimes stale) {
     this.region = region;
     this.question = question;
@@ -40,6 +44,7 @@ final class Entry {
     this.joinsCopies = joinsCopies;
     this.partials = partials;
     this.madeNanos = madeNanos;
+    this.stepPoints = stepPoints;
     this.stale = stale;
     long bytes = FIXED_BYTES + question.heapBytes + (stale == null ? 0 : ChangedTimes.BYTES_MAX);
     for (Partial partial : partials) {

@@ -95,7 +95,10 @@ final class RegionOutput {
       all.forEach(this::emit);
       boolean joinsCopies = scansJoinedCopies || (reused != null && reused.joinsCopies);
       long nowNanos = task.cache.clockNanos.getAsLong();
-      var entry = new Entry(region, question, version, joinsCopies, all, nowNanos, null);
+      long stepPoints =
+          missed == 0 && reused != null ? reused.stepPoints : pointsRead / Math.max(1, missed);
+      var entry =
+          new Entry(region, question, version, joinsCopies, all, nowNanos, stepPoints, null);
       long saved = pointsRead + DAY_POINTS * question.days;
       if (reused != null
           || entry.heapBytes <= task.bytesPerPointMax * saved

@@ -39,8 +39,8 @@ public record StoredResults(Basis basis, String release, long clockMillis, List<
   private static final String RELEASE =
       Objects.requireNonNullElse(StoredResults.class.getPackage().getImplementationVersion(), "");
 
-  /** The smallest go first, which are the aggregates of wide panels. */
-  private static final int BYTES_MAX = 256 << 10;
+  /** A panel that has been refreshed within this is probably still on a screen. */
+  private static final double WATCHED_NANOS = 60e9;
 
   /**
    * What must be the same for whoever stores results and whoever uses them.
@@ -99,17 +99,20 @@ public record StoredResults(Basis basis, String release, long clockMillis, List<
   /**
    * A job for any thread, which codes the region's panels that were refreshed since a time. It
    * gives nothing if no step of them is left. Empty if there are none.
+   *
+   * @param bytesMax of the cache. Those that save most for their size go first
    */
   public static Optional<Supplier<Optional<Slice>>> coding(
-      ResultCache cache, Copy copy, long sinceNanos) {
+      ResultCache cache, Copy copy, long sinceNanos, int bytesMax) {
     List<Entry> entries = cache.refreshedSince(copy.region, sinceNanos);
     entries.removeIf(entry -> !entry.question.isPlain || entry.partials.isEmpty());
-    entries.sort(Comparator.comparingLong(entry -> entry.heapBytes));
+    long nowNanos = cache.clockNanos.getAsLong();
+    entries.sort(Comparator.comparingDouble(entry -> -worthOf(entry, nowNanos)));
     List<Supplier<Result>> jobs = new ArrayList<>();
     long bytes = 0;
     for (Entry entry : entries) {
       ChangedTimes stale = entry.staleAt(copy.version).orElse(null);
-      if (stale != null && bytes + entry.heapBytes <= BYTES_MAX) {
+      if (stale != null && bytes + entry.heapBytes <= bytesMax) {
         bytes += entry.heapBytes;
         copy.addUnflushedTo(stale, entry.joinsCopies);
         jobs.add(() -> resultOf(entry, stale));
@@ -123,6 +126,12 @@ public record StoredResults(Basis basis, String release, long clockMillis, List<
                 .filter(results -> !results.isEmpty())
                 .map(left -> FORMAT.encode(new StoredResults(basis, RELEASE, clockMillis, left)));
     return jobs.isEmpty() ? Optional.empty() : Optional.of(job);
+  }
+
+  /** The points that each of its bytes would save an heir, if it is asked for again. */
+  private static double worthOf(Entry entry, long nowNanos) {
+    double chance = WATCHED_NANOS / Math.max(WATCHED_NANOS, nowNanos - entry.madeNanos);
+    return chance * (entry.stepPoints + 1) * entry.question.times.count() / entry.heapBytes;
   }
 
   private static Result resultOf(Entry entry, ChangedTimes stale) {
@@ -176,6 +185,7 @@ public record StoredResults(Basis basis, String release, long clockMillis, List<
             .map(row -> new Partial(Labels.wrap(row.metric, row.key), Partial.NO_NANOS, row.values))
             .toList(),
         cache.clockNanos.getAsLong(),
+        0,
         stale);
   }
 

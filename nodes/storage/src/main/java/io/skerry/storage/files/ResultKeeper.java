@@ -38,6 +38,11 @@ public final class ResultKeeper {
   /** A panel counts as watched for this fraction of the flush age. */
   private static final int WATCHED_DIVISOR = 2;
 
+  /** The store gets an object with each flush, and another node only with a move. */
+  private static final int STORED_BYTES_MAX = 256 << 10;
+
+  private static final int HANDED_BYTES_MAX = 1 << 20;
+
   private static final int ROUNDS_PER_FLUSH_AGE = 6;
   private static final int TURNS_PER_ROUND = 61;
 
@@ -137,7 +142,8 @@ public final class ResultKeeper {
 
   /** For a region that is about to leave. Calls back only if there are any. */
   public void code(RegionData data, Consumer<Slice> onCoded) {
-    codingOf(data).ifPresent(job -> offload(data, job::get, coded -> coded.ifPresent(onCoded)));
+    codingOf(data, HANDED_BYTES_MAX)
+        .ifPresent(job -> offload(data, job::get, coded -> coded.ifPresent(onCoded)));
   }
 
   /** What another node has {@linkplain #code coded}, unless it is for another checkpoint. */
@@ -172,19 +178,22 @@ public final class ResultKeeper {
       Checkpoint checkpoint = region.data().checkpoint();
       if (!region.closed() && !checkpoint.sealed() && !storedFor.containsKey(region.region())) {
         ObjectKeys.resultsOf(checkpoint)
-            .ifPresent(key -> codingOf(region.data()).ifPresent(job -> store(region, key, job)));
+            .ifPresent(
+                key ->
+                    codingOf(region.data(), STORED_BYTES_MAX)
+                        .ifPresent(job -> store(region, key, job)));
       }
     }
   }
 
-  private Optional<Supplier<Optional<Slice>>> codingOf(RegionData data) {
+  private Optional<Supplier<Optional<Slice>>> codingOf(RegionData data, int bytesMax) {
     long sinceNanos =
         services.loop().nowNanos() - services.settings().flushAge().toNanos() / WATCHED_DIVISOR;
     return data.changes()
         .withCopy(
             data.manifest().region(),
             data.checkpoint(),
-            it -> StoredResults.coding(cache, it, sinceNanos))
+            it -> StoredResults.coding(cache, it, sinceNanos, bytesMax))
         .flatMap(job -> job);
   }
 
