@@ -65,6 +65,9 @@ import java.util.function.IntConsumer;
  *   -cp 'edge/cli/target/lib/*:testing/testkit/target/classes' \
  *   tools/bench/gateway-cost/GatewayCost.java NODES SEED [TICKS [SENDER,...]]
  * </pre>
+ *
+ * <p>With {@code -Dcold=true} the gateway learns keys' numbers but never finds them, as in the
+ * first minute after a start. {@code TakeTurns.java} compares builds.
  */
 public final class GatewayCost {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -72,6 +75,7 @@ public final class GatewayCost {
   private static final int GATEWAYS = 3;
   private static final int REGIONS_PER_NODE = 80;
   private static final int WARM_TICKS = 60;
+  private static final boolean COLD = Boolean.getBoolean("cold");
 
   private static final class Sender {
     final String name;
@@ -206,7 +210,8 @@ public final class GatewayCost {
 
   private void run(List<Sender> senders, int ticks) throws Exception {
     for (Sender sender : senders) {
-      while (sender.batch * sender.workload.pointsPerBatch() < sender.workload.series() * 11 / 8) {
+      long firstPoints = COLD ? 500_000 : sender.workload.series() * 11 / 8;
+      while (sender.batch * sender.workload.pointsPerBatch() < firstPoints) {
         List<Request> requests = new ArrayList<>();
         while (requests.size() * sender.workload.pointsPerBatch() < 50_000) {
           requests.add(new Request(sender, sender.next()));
@@ -384,9 +389,19 @@ public final class GatewayCost {
       NumberRequest request = reader.request(part);
       if (request != null) {
         var table = new TablePrefix(1, tableSizes[region], 0);
-        new NumberAnswer(region, 1, table, request, numbers.slice()).writeTo(answers);
+        new NumberAnswer(region, 1, table, COLD ? ofOtherKeys(request) : request, numbers.slice())
+            .writeTo(answers);
       }
     }
+  }
+
+  /** A tag begins with its hash, and a schema's ends with a length of all ones. */
+  private static NumberRequest ofOtherKeys(NumberRequest request) {
+    byte[] tags = request.tags().toArray();
+    for (int tag = 0; tag < tags.length; tag += NumberRequest.TAG_BYTES) {
+      tags[tag] ^= (byte) (tags[tag + NumberRequest.TAG_BYTES - 1] == -1 ? 0 : 1);
+    }
+    return new NumberRequest(request.known(), Slice.of(tags));
   }
 
   private int numberOf(int region, long text) {
