@@ -23,6 +23,9 @@ public final class NumberCache {
   /** The entry of a text that is not known. Its stamp is 0. */
   public static final long UNKNOWN = 0;
 
+  /** Says besides that a search has just failed, so that none need follow. Its stamp is 0 too. */
+  public static final long NOT_FOUND = 1;
+
   public static final int NUMBER_BITS = 22;
   public static final int STAMP_MAX = (1 << (Long.SIZE - NUMBER_BITS - Rows.KEY_BITS)) - 1;
 
@@ -53,7 +56,10 @@ public final class NumberCache {
     /** Nothing is added to it. */
     static final Segment EMPTY = new Segment(1);
 
-    /** A cache line follows the last slot, so that any may be warmed with those after it. */
+    /**
+     * A cache line follows the last slot, so that any may be warmed with those after it. It must
+     * not look free, since a search goes on from the first slot.
+     */
     final long[] words;
 
     final int slots;
@@ -61,6 +67,7 @@ public final class NumberCache {
     Segment(int slots) {
       this.slots = slots;
       words = new long[SLOT_WORDS * slots + LINE_WORDS];
+      Arrays.fill(words, SLOT_WORDS * slots, words.length, -1);
     }
 
     int first(long low) {
@@ -187,8 +194,8 @@ public final class NumberCache {
   }
 
   /**
-   * Gives each search its entry and home. Nine in ten end within three slots, which are read with
-   * no branch. The others then fetch their next slots together.
+   * Gives each search its entry and home. Most end within three slots, at their text or at a free
+   * one, and those are read with no branch. The others then fetch their next slots together.
    */
   public void find(Searches searches) {
     int longer = 0;
@@ -211,7 +218,7 @@ public final class NumberCache {
       searches.entries[search] = entry;
       searches.homes[search] = (int) ((topA & isA) | (topB & isB) | (topC & isC));
       searches.longer[longer] = search;
-      longer += Long.numberOfLeadingZeros(entry) / Long.SIZE;
+      longer += isZero(entry) & ~(isZero(entryA) | isZero(entryB) | isZero(entryC));
     }
     long sum = 0;
     for (int index = 0; index < longer; index++) {
@@ -224,6 +231,10 @@ public final class NumberCache {
       findInAnySlot(searches, searches.longer[index]);
     }
     searches.forgetTables();
+  }
+
+  private static int isZero(long word) {
+    return Long.numberOfLeadingZeros(word) / Long.SIZE;
   }
 
   private void findInAnySlot(Searches searches, int search) {

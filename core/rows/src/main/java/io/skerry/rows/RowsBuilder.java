@@ -46,6 +46,9 @@ public final class RowsBuilder {
   /** Of the keys that are left where they were sent. */
   private int sentBytes;
 
+  /** Whether the parser has looked any key up. */
+  private boolean hasEntries;
+
   // The key of the next rows.
   private final KeyDigest key = new KeyDigest();
   private int textOffset;
@@ -183,6 +186,7 @@ public final class RowsBuilder {
     bytes += (long) Rows.HEADER_BYTES * (to - from) + keyBytes + end - bodies.size();
     bodies.setSize(end);
     sentBytes += allSent;
+    hasEntries |= to > from;
     count += to - from;
     points += to - from;
     rowsOfKey = 0;
@@ -207,6 +211,7 @@ public final class RowsBuilder {
     out[at + RoutedRows.TEXT] = word(textOffset, key.partition);
     out[at + RoutedRows.VALUES] = word(offset, length << Rows.KEY_BITS | sentLength);
     entries[count] = key.entry;
+    hasEntries |= key.entry != NumberCache.UNKNOWN;
     schemaIndexes[count++] = indexOf(schema);
     bodies.setSize(offset + length);
     points += values;
@@ -263,7 +268,7 @@ public final class RowsBuilder {
     return bodies.size()
         + sentBytes
         + keyHeapBytes()
-        + (long) (RoutedRows.HEAP_PER_ROW + (sentBytes > 0 ? Long.BYTES : 0)) * count
+        + (long) (RoutedRows.HEAP_PER_ROW + (hasEntries ? Long.BYTES : 0)) * count
         + schemaHeapBytes;
   }
 
@@ -316,7 +321,7 @@ public final class RowsBuilder {
             body == null ? kept : body,
             Arrays.copyOf(words, RoutedRows.WORDS * count),
             Arrays.copyOf(schemaIndexes, count),
-            sentBytes > 0 ? Arrays.copyOf(entries, count) : RoutedRows.NO_ENTRIES,
+            hasEntries ? Arrays.copyOf(entries, count) : RoutedRows.NO_ENTRIES,
             Arrays.copyOf(schemas, schemaCount),
             points,
             bytes,
@@ -339,6 +344,7 @@ public final class RowsBuilder {
     abridged = null;
     Arrays.fill(schemas, 0, schemaCount, null);
     sentBytes = 0;
+    hasEntries = false;
     count = 0;
     schemaCount = 0;
     points = 0;

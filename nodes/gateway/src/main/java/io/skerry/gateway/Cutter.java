@@ -83,7 +83,7 @@ final class Cutter {
   private StagedRuns loose(Cut piece) {
     reserveHeads(piece.parts());
     for (int part = 0; part < piece.parts(); part++) {
-      PackedRun.putLoose(heads, PackedRun.HEAD_WORDS * part, PackedRun.NO_TAIL);
+      PackedRun.putSpelled(heads, PackedRun.HEAD_WORDS * part);
       rowsOfPart[part] = piece.rowCount(part);
     }
     return new StagedRuns(heads, rowsOfPart, 0);

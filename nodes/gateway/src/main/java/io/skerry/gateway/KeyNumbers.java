@@ -127,11 +127,13 @@ final class KeyNumbers {
   }
 
   static void writeKeyTag(long low, long high, int partition, int length, ByteWriter out) {
-    out.writeLong(low);
-    out.writeInt((int) (high >>> Integer.SIZE));
-    out.writeInt(partition);
-    out.writeByte(length);
-    out.writeByte(length >>> Byte.SIZE);
+    byte[] tags = out.reserve(NumberRequest.TAG_BYTES);
+    int tag = out.size();
+    Bytes.putLong(tags, tag, low);
+    Bytes.putLong(tags, tag + TAG_HIGH, (long) partition << Integer.SIZE | high >>> Integer.SIZE);
+    tags[tag + TAG_LENGTH] = (byte) length;
+    tags[tag + TAG_LENGTH + 1] = (byte) (length >>> Byte.SIZE);
+    out.setSize(tag + NumberRequest.TAG_BYTES);
   }
 
   static void writeSchemaTag(int region, long low, long high, ByteWriter out) {

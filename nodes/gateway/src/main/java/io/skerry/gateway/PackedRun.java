@@ -15,7 +15,8 @@ import io.skerry.rows.Values;
  * nothing else of it. Any other run has a <i>tail</i>, with the first row's values and the other
  * rows.
  *
- * <p>A <i>loose</i> run has rows that lack a number. Its tail has only the numbers of each row.
+ * <p>A <i>loose</i> run has rows that lack a number. It holds only each row's numbers: the first's
+ * in the head, and the others' in a tail.
  */
 final class PackedRun {
   static final int HEAD_WORDS = 3;
@@ -28,7 +29,9 @@ final class PackedRun {
 
   private static final long NO_SCHEMA = 0b101L << 61;
   private static final long NO_KEY = 0b110L << 61;
+  static final long NO_NUMBERS = NO_SCHEMA | NO_KEY;
 
+  /** Of a loose run, the first row's {@link #numbers}. */
   private static final int NANOS = 0;
 
   /** From the top: the two numbers, the size of the values in the head, and their first byte. */
@@ -70,8 +73,14 @@ final class PackedRun {
     return (numbers & NO_KEY) == NO_KEY ? KeyNumbers.ABSENT : (int) numbers & NUMBER_MASK;
   }
 
-  /** Makes the head of a loose run, whose tail is at an offset or is {@link #NO_TAIL}. */
-  static void putLoose(long[] heads, int head, int tail) {
+  /** Makes the head of a run that has no numbers at all. */
+  static void putSpelled(long[] heads, int head) {
+    putLoose(heads, head, NO_NUMBERS, NO_TAIL);
+  }
+
+  /** Makes the head of a loose run, whose tail is at an offset. */
+  static void putLoose(long[] heads, int head, long firstNumbers, int tail) {
+    heads[head + NANOS] = firstNumbers;
     heads[head + NUMBERS] = -1;
     heads[head + REST] = tail;
   }
@@ -80,9 +89,14 @@ final class PackedRun {
     return (int) heads[head + REST];
   }
 
-  /** The {@link #numbers} of one of a loose run's rows. */
-  static long looseNumbers(byte[] tails, int tail, int index) {
-    return tail == NO_TAIL ? NO_SCHEMA | NO_KEY : Bytes.getLong(tails, tail + Long.BYTES * index);
+  /** The {@link #numbers} of a loose run's first row. */
+  static long firstNumbers(long[] heads, int head) {
+    return heads[head + NANOS];
+  }
+
+  /** Those of a later row, whose index is from 1. */
+  static long laterNumbers(byte[] tails, int tail, int index) {
+    return tail == NO_TAIL ? NO_NUMBERS : Bytes.getLong(tails, tail + Long.BYTES * (index - 1));
   }
 
   static boolean fitsHead(int valuesBytes) {

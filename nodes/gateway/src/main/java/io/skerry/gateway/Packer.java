@@ -228,8 +228,8 @@ public final class Packer {
       int head = HEAD_WORDS * run;
       int valuesBytes = rows.valuesLength(row);
       if (rowNumbers[row] < 0) {
-        PackedRun.putLoose(heads, head, tails.size());
-        for (int place = first; place < end; place++) {
+        PackedRun.putLoose(heads, head, rowNumbers[row], tails.size());
+        for (int place = first + 1; place < end; place++) {
           tails.writeLong(rowNumbers[PackedRows.row(order, place)]);
         }
       } else if (end == first + 1 && PackedRun.fitsHead(valuesBytes)) {

@@ -49,9 +49,10 @@ final class PartWriter {
     for (int run = cut.firstRun(part), end = cut.endRun(part); run < end; run++) {
       int head = PackedRun.HEAD_WORDS * run;
       if (!allHold && !numbers.isUnchangedSince(region, cut.rows(run).numbersVersion)) {
-        lastNanos = writeRows(cut, run, PackedRun.NO_TAIL, lastNanos);
+        lastNanos = spellRows(cut, run, lastNanos);
       } else if (PackedRun.isLoose(heads, head)) {
-        lastNanos = writeRows(cut, run, PackedRun.tail(heads, head), lastNanos);
+        long firstNumbers = PackedRun.firstNumbers(heads, head);
+        lastNanos = writeRows(cut, run, firstNumbers, PackedRun.tail(heads, head), lastNanos);
       } else if (PackedRun.isShort(heads, head)) {
         lastNanos = PackedRun.copyShort(heads, head, lastNanos, out);
       } else {
@@ -66,7 +67,7 @@ final class PartWriter {
     begin(into, cut, part, cut.rowCount(part), gap, 0);
     long lastNanos = 0;
     for (int run = cut.firstRun(part); run < cut.endRun(part); run++) {
-      lastNanos = writeRows(cut, run, PackedRun.NO_TAIL, lastNanos);
+      lastNanos = spellRows(cut, run, lastNanos);
     }
     end();
   }
@@ -93,15 +94,20 @@ final class PartWriter {
     frame.endPart();
   }
 
+  private long spellRows(Cut cut, int run, long nanosBefore) {
+    return writeRows(cut, run, PackedRun.NO_NUMBERS, PackedRun.NO_TAIL, nanosBefore);
+  }
+
   /** Returns the time of the run's last row. */
-  private long writeRows(Cut cut, int run, int tail, long nanosBefore) {
+  private long writeRows(Cut cut, int run, long firstNumbers, int tail, long nanosBefore) {
     PackedRows packed = cut.rows(run);
     RoutedRows rows = packed.rows();
     ByteWriter out = frame.rows();
     long lastNanos = nanosBefore;
-    for (int place = cut.firstPlace(run); place < cut.endPlace(run); place++) {
+    for (int first = cut.firstPlace(run), place = first; place < cut.endPlace(run); place++) {
       int row = packed.row(place);
-      long known = PackedRun.looseNumbers(packed.tails, tail, place - cut.firstPlace(run));
+      long known =
+          place == first ? firstNumbers : PackedRun.laterNumbers(packed.tails, tail, place - first);
       int schema = PackedRun.schema(known);
       schema = schema >= 0 ? schema : spellSchema(packed, rows.schemaIndexes()[row]);
       int key = PackedRun.key(known);

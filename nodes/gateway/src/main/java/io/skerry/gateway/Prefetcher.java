@@ -1,7 +1,5 @@
 package io.skerry.gateway;
 
-import io.skerry.rows.RoutedRows;
-
 /**
  * Pulls into the processor's cache what a {@link PartWriter} is about to read of runs that are not
  * short. Other cores wrote it, and a loose row lies behind a chain of pointers. Each loop here
@@ -30,8 +28,9 @@ final class Prefetcher {
       if (PackedRun.isShort(heads, head) || PackedRun.tail(heads, head) == PackedRun.NO_TAIL) {
         continue;
       }
-      sum += PackedRun.touchTail(heads, head, cut.rows(run).tails);
-      if (PackedRun.isLoose(heads, head)) {
+      if (!PackedRun.isLoose(heads, head)) {
+        sum += PackedRun.touchTail(heads, head, cut.rows(run).tails);
+      } else {
         for (int place = cut.firstPlace(run); place < cut.endPlace(run) && looseRows < RUNS; ) {
           runs[looseRows] = run;
           places[looseRows++] = place++;
@@ -47,8 +46,7 @@ final class Prefetcher {
     for (int index = 0; index < count; index++) {
       PackedRows packed = cut.rows(runs[index]);
       int row = packed.row(places[index]);
-      RoutedRows rows = packed.rows();
-      sum += rows.keyHashLow(row) + rows.schemaIndexes()[row] + rows.valuesOffset(row);
+      sum += packed.rows().keyHashLow(row) + packed.rows().valuesOffset(row);
     }
     for (int index = 0; index < count; index++) {
       PackedRows packed = cut.rows(runs[index]);

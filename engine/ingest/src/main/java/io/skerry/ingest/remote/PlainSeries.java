@@ -159,6 +159,8 @@ final class PlainSeries {
    */
   void nameBySentLabels(int series, KeyDigest key) {
     key.setHash(keys.low(series), keys.high(series), key.length());
+    key.entry =
+        keys.entry(series) == NumberCache.UNKNOWN ? NumberCache.NOT_FOUND : NumberCache.UNKNOWN;
   }
 
   int start(int series) {
