@@ -3,6 +3,7 @@
 One file for each design decision: the problem, the options, the figures and the wrong guesses. Start
 with [the main job](main-job.md). Figures here are those of their day, and the
 [manual](../README.md#manual) has the current ones. A record is current unless this list marks it as superseded.
+Many end in a section, *The rules in 0.9.0*, with the thresholds, rare cases and formats that the manual leaves out.
 
 The *starting design* is the outline that was written before any code. *Tidewire* is the example
 workload that Skerry is sized for: a made-up grid operator's 30M series at 5M points/s.
@@ -27,6 +28,8 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [A thousand storage nodes](thousand-nodes.md)
 - [Faults at full size](faults-at-full-size.md)
 - [A lost zone](lost-zone.md)
+- [What losing a site costs](lost-site.md)
+- [A cluster for 2M meters](sizing-meters.md)
 - [What a storage node's JVM costs: compilers, collector and memory](jvm-footprint.md) (superseded in part)
 - [Nodes that are fast soon after they start](fast-starts.md) (superseded in part)
 - [The compiler's first minutes, and what a collection waits for](jit-and-heaps.md) (superseded in part)

@@ -79,3 +79,9 @@ One `getsockopt` for each connection, and two timers a second on each HTTP loop 
 - A wait before the machine: in a proxy, in the network, or in the client's kernel while the accept queue is full.
 - A suspension, in which the kernel's clocks stop too. Only [other nodes' clocks](bugs/known_suspended_gateway_undoes_correction.md) show it, and not those of nodes that restarted or were suspended as well.
 - Without epoll there is no `tcp_info`, and a poll may leave sockets out. The promise is for Linux.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/promises.md).
+
+A write that got no answer never overwrites one that was sent 30 s after it reached the gateway's machine. So one that lay unread there for over 3 s gets 503. This needs Linux.

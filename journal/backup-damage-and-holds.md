@@ -63,3 +63,27 @@ stalls at each attempt, until a file of its manifest is gone or 12 s have passed
 
 The slow pace has a price. Most such seeds take a second or two, but one whose backup lasted 175 simulated seconds took minutes.
 No simulated run lasts as long as a hold, so only `BackupTest` shows that one lapses.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/backup.md).
+
+A backup takes each region at its own moment.
+
+Once purges have made a region start again three times, each waits up to 10 minutes for its copy. After 50 times the backup fails and says so.
+
+A copy cannot be recognised if it was made after the latest backup and has the original's very path, on another machine. If that copy is backed up first, the original is refused.
+
+### A lost manifest
+
+`backup` fails, and names the region, if the cluster's store has lost a region's newest list of files, its *manifest*. A running cluster stores another when the region next flushes a write.
+If the points are gone for good, as after a [forced recovery](../docs/runbook.md#lost-quorum), keep your backups and back up to another place.
+
+### Endpoints of backups and restores
+
+| Request | Answer |
+| --- | --- |
+| `POST /admin/flush` | Returns once everything acknowledged so far is in files. `manifests=true` adds the manifests' keys |
+| `POST /admin/rollup-hold?id=&step=` | For `restore` and `import`, which hold rollups off while they write at rolled-up times |
+| `GET /admin/store/keys?prefix=`, `…/object?key=`, `…/location` | For backups: a folder's keys; an object, or up to 4 MiB of a data file by `offset` and `length`; where the store is |
+| `POST /admin/store/hold?key=`, `…/release`, `…/token` | Takes or ends a backup's [hold](../docs/backup.md#slow-backups), or marks the store as backed up |

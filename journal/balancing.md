@@ -186,3 +186,12 @@ replicas in one zone if there is no better node.
 
 A log node with under two disk reserves free is chosen last, for repairs and for new topics, and gets no replica just to even out.
 If it has been that full for `--replace-log-after` and does not vote yet, a spare with room takes its place.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/controller.md#placement-and-balancing).
+
+The balancer evens out load, which is the bytes written and the points read each second. It acts on a node that stays over 110% or under 75% of the mean: after 4 s if the difference is large, and after up to 45 s if it is small.
+It ignores short bursts, and differences that chance explains, as in a back-fill. It evens out memory too, once a node needs a quarter of its write buffer. While the cluster is overloaded it mends only nodes that are far from the mean.
+
+As few log nodes lead as can, which saves messages. All of them lead once they journal over 16 MiB/s each, and one has had a full link or a half-busy loop for a minute, unless most nodes are short of CPU. That lasts until the rate has halved.

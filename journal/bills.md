@@ -131,3 +131,12 @@ Bills are anchored, smoothed and by meter. Each is asked with the cache before a
 | The search ends at 100 days | 6 |
 
 Its first version asked every panel in each round. The simulator's small cache then served as few as 72 steps in a run. Its pairs also failed in 2 seeds of 12, which was the test's fault: with the default interval of an hour, readings of two replicas 15 minutes apart count as one.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/querying.md).
+
+- **An anchor may be of any age,** whatever the lookback. A series without a recent one is looked for in old files, so a new series can need the object store. Any change discards all later steps from the [cache](../docs/querying.md#the-result-cache). Only `rate`, `changes` and `resets` over less than 23 hours stop at the lookback.
+- **A doubtful fall gets 422** from `increase` and `rate` over 23 hours or more. That is a fall to more than half the value before, which may be a correction or a restart, or one inside a [rollup](../docs/rollups.md) that could be such. Use `delta` for a meter, and leave out `anchored` for a counter that restarts.
+
+Where an anchor may be of any age, a gap is shared only if it is at most half an hour or twice the lookback. A longer one counts as with `anchored`, so windows still add up. Doubtful falls are refused here too.

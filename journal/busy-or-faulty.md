@@ -82,3 +82,37 @@ No region moved for a fault in any of them, and no checked answer was wrong. Goo
 - **Small senders with few connections.** Their requests wait unread, behind a gateway's one busy HTTP thread. The gateway sees short waits, refuses nothing, and so goes on serving panels.
 - **Rules of many regions.** They were refused while sites' panels were answered, since each window of reads judges by itself. That is not the promised order.
 - **Compilers,** which give way and so leave the code slow. At normal priority the first run's rules had no error but for the fleet's, and its writes were no better. The host was busier then, and it was not adopted.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/controller.md).
+
+### Bad links
+
+When a link is cut, the controller has other nodes measure their links to both ends, and [sets one end aside](../docs/controller.md#slow-nodes) until the link is mended.
+A log node that the active controller cannot reach counts as down, and other replicas take the lead of its topics.
+A gateway that misses over a third of the storage nodes moves nothing. It becomes `sick`, and is not ready as long as another gateway is well.
+
+### Sick nodes
+
+When a storage node's calls to the object store fail or lag, it and five others upload a probe. If it alone fails or is far slower, it is `sick`, and its regions fail over.
+It returns once it passes again. If the store fails for all, nothing moves, and a [busy](../docs/controller.md#slow-nodes) node's slow probe does not count.
+
+A log node that cannot use the store is named among the problems. It hands over the topics that need a change of members, and other spares are chosen before it.
+
+### Slow nodes
+
+A shuffled write waits for every storage node and topic, so one slow machine would slow them all. Gateways therefore ping suspected nodes beside healthy ones.
+A node is set aside as `slow` if, unlike its peers, it keeps answering late, loses 3% of its packets, or has a slow log disk. Its regions fail over, or other replicas lead its topics.
+
+At most a third of the nodes are set aside. One returns after keeping up for 15 s, which doubles at each relapse up to 15 minutes.
+A storage node is not set aside for late answers while its machine is *busy*: it replays after a failover, or shares in a general lack of CPU. A machine is short of CPU if most of its nodes of one role wait for a core for a quarter of the time. That is general if such machines hold most nodes, or are most of those with storage nodes.
+Watch a node's `WAIT` in `skerry status`, which is the time from sending it rows until they are acknowledged.
+
+### Held regions
+
+A region that kills or stalls its leaders, as by exhausting their heap, must not be passed round the cluster. It is `held` when three leaders in a row die soon after replaying it, or four are taken for down.
+It is also held when more die later than chance explains. Between two storage nodes that takes seven deaths, one more for each halving of their regions, and at times one to confirm it.
+Its writes are then only logged, and reads of it fail. Its heaviest senders are soon [slowed](../docs/storage.md#memory), and all are refused once the writes take about half of the log disks' room.
+
+The controller tries it again after 20 s, and then ever more seldom, up to hourly. To lift a hold at once, move the region to the node that already leads it.

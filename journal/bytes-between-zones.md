@@ -88,3 +88,35 @@ Each is one run. It is kept: in the first pair 0.14 cores buy traffic that is bi
 - **That one switch would do for the whole cluster.** At first leaders went home once 75% of all regions were there. Nodes that joined one by one left each topic whole in a zone, but a third of them in the wrong one,
   and a real cluster stayed gathered. Since 64aa9e3c each topic is judged by where its own regions are.
 - That the balancer for load refills a zone. The one for memory gets there first, so only 67% came home until it had the preference too.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/sizing.md).
+
+### A calculated example, with the figures of 0.7.0
+
+Prometheus sends 800,000 points/s over 5M series, each with its own 15 labels, to be kept for a year. This cluster is calculated from [the rules of sizing](../docs/sizing.md), and has not been run.
+
+| Part | Count | Each has |
+| --- | --- | --- |
+| Storage nodes | 3, with `--regions 240` | 4 GiB of memory, and `--write-buffer 768MiB` so that two can hold all the series. `--spill 6GiB` |
+| Log nodes | 4, for 2 topics | 2 GiB of memory, and 30 GiB of disk |
+| Gateways | 2 | 4 GiB of memory |
+| Controllers | 2 | 1.5 GiB of memory |
+
+That is 31 GiB and about 3 busy cores. Four machines of 4 cores and 16 GiB, in three zones, leave room for bursts and failovers.
+
+### Its cloud bill
+
+A month of 730 hours brings 2.1 trillion points. **The prices are assumptions,** so put in your own.
+
+| Item | Quantity | Assumed price | $ a month |
+| --- | --- | --- | --: |
+| Machines | 16 cores | $0.04 a core-hour, with memory | 470 |
+| Log and storage nodes' disks | 165 GB | $0.08 a GB-month | 13 |
+| A year in the store | 18 TB, at 0.7 bytes a point | $0.023 a GB-month | 410 |
+| Uploads and listings | 16M, at [three a flush](cost-of-flushes.md#the-calls-in-a-bill) | $5 a million | 80 |
+| Traffic between zones | 90 TB, at 43 bytes a point | $0.02 a GB | 1,800 |
+| In all | | | About 2,800 |
+
+Traffic is the largest item. With lines grouped by site it would be $300. The bill leaves out backups, reads from the store, the load balancer and clients' own traffic.

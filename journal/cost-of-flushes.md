@@ -78,7 +78,7 @@ end of a day, which [saves up to four fifths](dense-coding.md) on real data. Cop
 
 ## The calls in a bill
 
-The [sizing page](../docs/sizing.md#its-cloud-bill) counts three billed calls for each flush. The first table's last run made 672 puts and 306 listings for 330 flushes.
+The [sizing page](bytes-between-zones.md#its-cloud-bill) counts three billed calls for each flush. The first table's last run made 672 puts and 306 listings for 330 flushes.
 
 Its two flushes a second are arithmetic. 800,000 samples a second take about 24 bytes each in a buffer, so 19 MB/s. A node flushes its largest buffer when its 80 hold 384 MiB,
 and that one is about twice the mean, so 10 MB. The log's budget would ask for fewer: at 15 bytes a sample, two topics of 1 GiB fill in 180 s, which is 1.3 flushes a second for 240 regions.

@@ -42,3 +42,18 @@ A job that repeats one unbounded delete of a live series now gets 409, and must 
 
 The simulator's operator delivers a late copy of every delete, up to 6 s after its answer, and through whichever gateway and controller there then are. It has refused copies audited.
 The planted bugs are `late-copy-runs-again` and `audited-repeat-takes-points`. `DeleteRefusalsTest` has the answers over HTTP.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/removing.md).
+
+A delete flushes each region that can hold its series, so put many selectors in one request. It waits for no other region, unless an earlier delete does. After a split, the other children only record it, and hold up its answer for 5 s at most. Up to 65,536 deletes, with 4 MiB of selectors, can await their purge, and more get 503. So do deletes while 4 MiB of the audit cannot be stored.
+
+| A delete with the selectors and bounds of an earlier one | Gets |
+| --- | --- |
+| With a new `request_id` | 204, and runs again |
+| With the same `request_id` | 204, and takes nothing |
+| With none, if the selection is empty | 204, and a line in the audit |
+| With none, if points have been written since | 409, and takes nothing. The earlier delete has taken effect |
+
+`skerry delete` draws an id when it needs one, and prints it. The cluster remembers each delete for seven days or until 65,536 others have followed, and the latest 4,096 for good. After 65,536 ids within seven days, a delete with a new one gets 503.

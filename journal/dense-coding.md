@@ -146,3 +146,20 @@ each, with every point read back from both.
 The data's noise alone takes [0.47](dense-coding.md#the-bound). VictoriaMetrics' sizes vary from
 run to run with how far it has merged, by up to a half.
 About 2% of the points are corrections or resends. VictoriaMetrics keeps and counts both copies.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/files.md).
+
+### Sizes beside the peer, before 0.7.0
+
+These are bytes a point on the load generator's data, with indexes, from one run of each store. The data's noise alone takes [0.47](dense-coding.md#the-bound).
+
+    tools/bench/bytes-per-point --series 1M --points 100M --interval-rate 5k
+
+| Series | Points | Skerry | VictoriaMetrics 1.79.5 | After its forced merge |
+| --- | --- | --: | --: | --: |
+| 1M | 100M | 0.73 | 5.29 | 2.42 |
+| 20k | 200M | 0.63 | 1.00 | 0.90 |
+
+Skerry's sizes were the same after the day had settled. VictoriaMetrics' vary by up to a half between runs, and it keeps both copies of the 2% of points that are resent or corrected.

@@ -41,3 +41,12 @@ query. It is now the sum of those two. And the first version returned an instant
 while they still had their names. `PushDownTest` caught that.
 
 **What still differs.** A name that is due to go can be read as `__name__` until then, by `label_replace`, `by` and `on`. Prometheus' scripts demand that.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/querying.md).
+
+Functions such as `rate` drop the metric's name. Skerry does that only at the end of a query or subquery, so `sum(rate({job="a"}[5m]))` works over several metrics.
+If two series then have the same labels and a value at the same step, the query gets 422. To keep them apart, copy the name to a label:
+
+    label_replace(rate({job="a"}[5m]), "metric", "$1", "__name__", "(.+)")

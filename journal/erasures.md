@@ -96,3 +96,15 @@ has no such digest, and stays in clear.
 
 A line is written into the settings in the same version as its delete, and moved to an object later. An object written first could name a delete that never
 happened, which a restore would then apply. One written afterwards would lose who asked, if the controller died between.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/removing.md).
+
+A purge begins within an hour of its delete, and goes on even if `--purge` has given up. An upload that lands over 15 minutes late stays until its region's next sweep.
+
+On S3 a purge waits for an upload that the store may yet apply. That lasts 15 minutes from an upload that got no answer, from the restart of a storage node that crashed, or from the stop of one that is forgotten.
+
+A removed rule that made rollups keeps digests of its values, as [the audit](../docs/removing.md#the-audit) does.
+
+A gateway sends one listing of the audit at a time. Metric names stay in clear there, and so do a regular expression's operators.

@@ -122,3 +122,9 @@ A gateway complains when writes or reads have waited 1 s for a storage node that
 gateways in turn ping every storage node. A node is down when most have missed it three rounds running, and up again
 when half have reached it for ten. A gateway that misses over half of the nodes is not believed, so an isolated one
 moves nothing.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/controller.md).
+
+While all storage nodes are silent, nothing moves. When they come back, as after a restart of the whole cluster, failover waits for as long as nodes keep returning, 3 to 10 s apart. The regions of a later node are served elsewhere, and go back when it returns.

@@ -87,3 +87,13 @@ A full build trains, for the package. A checkout that the launcher built trains 
 
 - **That the compiler's low priority was a cause of the collapse.** It was a defence.
 - **That the cache is not worth having,** as [an earlier trial](jvm-footprint.md#the-ahead-of-time-cache) found. That one counted CPU time, of which it saves little. What it saves comes in the first seconds, when a backlog forms.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/deploying.md).
+
+A large cluster under `skerry up` also compiles the cached code before it is ready, which takes about 7 CPU-seconds for each storage node. If there are more storage nodes than cores, their scans and merges share a third of the cores, on which scans take turns, and their compilers another third.
+
+A starting gateway opens its port when it is ready, or after 10 s. It is ready once every region has a leader. If some regions never open, it gets ready without them after up to 5 minutes with no progress, and requests that need them get 503.
+
+`skerry train` takes four cores for half a minute. If no other node can take a stopping storage node's regions, it serves them for all of its 30 s, and logs why.

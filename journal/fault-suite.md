@@ -529,3 +529,12 @@ At 9f15ece6 the main suite, the upgrade from 0.6.0, `--files` and `--full-disks`
 **`--neighbours` failed, and was not run again.** In `greedy-writes`, one of 1,591 small writes got 503 after 7 ms, which breaks P8. Nothing was lost. The history has no text of the refusal.
 The likely cause is the gateway's budget for bodies: a small body can make only those on its own thread yield, and a share is kept for it only among more than 128. `SmallBodyTest` shows that gap.
 The recent rules for back-fill do not fit, since they answer after 2 to 4 s.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/testing.md).
+
+`AlertsFireTest` causes the fault of each shipped alert, and waits for it to fire in a real Prometheus.
+`GrownRequestsTest` sends writes and queries of seeded shapes, as large as the limits allow, to nodes with small heaps. `-Dskerry.shapes=20,138` picks other seeds.
+
+`UpgradedAnswersTest` has that release fill a cluster at random, and compares the answers at each stage of the upgrade, and those of its backups. `-Dskerry.seed=N` runs another history.

@@ -52,7 +52,7 @@ more than the noise.
 
 ## Half of VictoriaMetrics
 
-The aim was half of VictoriaMetrics' bytes a point. It is met for short series and missed for long ones; [the manual](../docs/files.md#size) has
+The aim was half of VictoriaMetrics' bytes a point. It is met for short series and missed for long ones; [the manual](../docs/sizing.md) has
 the table. The generator's noise alone is about 0.47 bytes a point. This coding's 0.63 loses mainly to whole-bit
 widths and to lines that do not follow a turning wave. I estimated that a heavier one might reach 0.57. When
 [it was built](dense-coding.md), it reached 0.59.

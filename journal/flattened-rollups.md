@@ -64,3 +64,15 @@ A refusal would have left no way to undo such a delete. So a restore first reads
 | 2.16M | 235 | 23, 26 | 52, 66 |
 
 Neither was profiled. By reading, each bucket becomes a string and then seven rows, and all lines of one metric go in one request at a time.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/rollups.md).
+
+- Give the new cluster the old one's rules, replica label and interval first. If a raw period was once shorter, give that one, and lengthen it after the import.
+- The import needs an `admin` token, and is refused if the cluster has any of the selected points at rolled-up times. So delete those before you repeat one that stopped. Later times may already take writes.
+- The export's first line says what it selected, and its last that it is whole. The import checks both, so keep them, and add no lines between. Lines with `"buckets":true` have [a text for each bucket](../core/series/src/main/java/io/skerry/series/RollupTexts.java), and a series may take several lines.
+- A long history can go in pieces, which must not cut a bucket: `--start 2026-01-01T00:00:00.001Z --end 2026-02-01T00:00:00Z`. A cut among an HA pair's samples that still await their rollup gets 422. Start after any points that will expire meanwhile, or the import exits with 1 for them.
+- Nothing is rolled up in the new cluster until the import ends, or for 15 minutes more if it is killed.
+
+`restore --match` is refused where it would flatten a bucket. A whole restore keeps rollups.

@@ -86,3 +86,45 @@ file systems renumber them, and the time of the last change because Kubernetes c
 The check errs toward starting. A snapshot of a whole volume keeps the times, and so does `cp -a` where the file system has no time of creation. A
 firewall that rejects looks like a stopped process. In those cases, and if the operator's word is wrong, the topic stops once the two sides meet, and the
 originals' writes can be exported.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/runbook.md).
+
+### What else a forced recovery can lose
+
+An entry is kept if any survivor has a sound copy. The log nodes report each damaged file, but cannot name a lost entry that was its region's last.
+
+| If | Then this is lost too |
+| --- | --- |
+| Every replica lacks an entry | That entry, which the region's leader logs. If it was the first to name some series, and the entry that repeats them is lost too, also those series' later unflushed rows |
+| The store has lost both copies of a region's table | The unflushed rows of the series in it. The plan names the objects |
+| On every survivor, the checksums both before and behind a request's entries are damaged | The entries that its storage node sent with them |
+| The unflushed entries are 0.7.0's, as they can be after a [stopped upgrade](../docs/upgrading.md#from-an-earlier-release) until its finalize | All entries that were synced with the damaged bytes, or that a damaged header describes. If a new leader's claim and an earlier entry are lost, the old leader's entries between them |
+| The store has lost the manifest of a finished delete | What the region flushed since the manifest before. A batch that was resent then may apply again |
+
+### Exports of unflushed writes
+
+`--replay --discard --regions 3` discards the writes of region 3, and replays all others.
+
+`skerry unflushed --export` reads the unflushed points in any stopped log node's directory, and does not change it. It exits with 1 if the disk lacks some entries, which another node's may have.
+It needs the region's [table](../docs/storage.md#the-table-of-series) as it then was, which a forced recovery keeps until the region's next purge. Any delete brings a purge within an hour, so export before you delete.
+
+A disk that turns up after a recovery does no harm. Its node copies the old log to files such as `data/aside-0-12-3400.index-7`, and rejoins. Export them with `--aside aside-0-12-3400`.
+They escape retention, so `skerry status` lists them until you or a purge delete them.
+
+### What the command does
+
+[`force-recovery`](../docs/runbook.md#force-a-recovery) makes the survivors the only voters. It stores a *baseline*, with each region's newest manifest and an epoch far above any in the store, and the regions go on from there.
+The topic serves only once it has two voters, so an acknowledgement still means two copies. A restored cluster starts in the same way.
+
+### Histories
+
+After a forced recovery or an unseen rollback, the same positions hold other entries. Raft terms tell such *histories* apart.
+A forced recovery raises the term by 2^32, and the first term after a start with no leader is up to 4,096 higher, at random.
+Two histories look like one if they draw the same term. A log that is over 64 terms behind counts as another history, unless all its entries are flushed.
+
+Where voters' logs conflict, the one with the most entries goes on. Each other node copies its files to `aside-…`, and fetches the topic afresh.
+If such a log is further in any region, the voters wait for `force-recovery` instead.
+
+A forced log that cannot tell which history a manifest belongs to [asks the operator](../docs/runbook.md#if-a-topic-asks).

@@ -140,3 +140,133 @@ If it is absent, every file reads as in 0.8.0. A gateway's frame says that its p
 A read's last page has its cost, and `Working` says whether a scan only waits for the store. 0.8.0 skips both.
 
 **Without the store.** No new record was needed. A leader [asks the controller](leading-without-the-store.md) for the newest gateways, at any level. A [start without the store](starting-without-the-store.md) commits no incarnation, and `skerry-last-start` 1 has no settings. From level 6 a reserved generation covers a block of 16, and storage nodes send each other cached objects.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/formats.md).
+
+### Object store
+
+Below, `R` is a region. Each format's name begins with `skerry-`, which the tables leave out, and its numbers are the versions that are read. An object with no format is empty, and its key says all.
+
+| Key | Holds | Format |
+| --- | --- | --- |
+| `cluster/spec` | The cluster's id, regions, partition labels and first log nodes | `cluster` 1 |
+| `cluster/settings/VERSION` | Retention, deletes, splits, limits and other settings. The highest version counts | `settings` 1, 2 |
+| `cluster/audit/ID-CHECKSUM` | Who asked for each delete, with label values masked as `\H{LENGTH:DIGEST:HINT}`. Each page names the one before, and the settings name the last, and any that a restore found lost. A line also has an InfluxDB delete's doubtful selectors | `audit` 1 |
+| `cluster/claims/N` | What the store is for. The highest number counts | `claim` 1 |
+| `cluster/lost/KEY` | The operator has [given up](../docs/runbook.md#a-flush-waits-for-a-damaged-file) the damaged file `KEY` | |
+| `cluster/stopped/NODE` | The number of a storage node's start that ended with no [upload in doubt](../docs/removing.md#the-purge) | Text |
+| `cluster/usage` | How much of their [limits](../docs/limits.md) the tokens have used | `usage` 1 |
+| `cluster/backups/ended` | When the latest backup ended, in decimal milliseconds | |
+| `cluster/backups/N-TOKEN` | What lets the next backup recognise the cluster | |
+| `cluster/holds/R-BACKUP-N` | A slow backup's hold on a region. If it ends in `-firm`, a purge waits for it | |
+| `incarnations/ROLE/ID/N` | A node's last 16 starts | `incarnation` 1 |
+| `incarnations/past/ROLE/ID/N-TOKEN` | Every start | |
+| `formats/levels/N` | The format level | `level` 1 |
+| `formats/nodes/…` | The newest level that each node reads | |
+| `generations/SLOT/N` | A gateway's start, and from level 6 the 15 that may follow without the store. Never delete one | `generation` 1 |
+| `log/members/TOPIC/VERSION` | A topic's [members](../docs/log.md#members) | `log-members` 1 |
+| `log/progress/TOPIC` | Each region's recent epoch and sequence, and from level 6 the topic's committed position | `log-progress` 1 |
+| `log/checkpoints/TOPIC`, `log/checkpoints/flush` | Each region's committed checkpoint | `log-checkpoints` 1 |
+| `log/witnessed/TOPIC/TERM-INDEX` | A commit that a leader lacked | |
+| `log/lost/TOPIC/R-SEQUENCE` | An entry that every replica lacks | |
+| `log/lost-disks/NODE/INCARNATION` | That the disks of the node's earlier starts are [lost](../docs/runbook.md#lost-quorum), from level 6 | |
+| `log/baselines/TOPIC` | Where a [forced or restored](../docs/log.md#lost-quorum) topic goes on from | `baseline` 1 |
+| `log/waivers/TOPIC/EPOCH` | How far its replays may pass over lost entries | `log-waiver` 1 |
+| `log/waivers/TOPIC/tables/R-ID` | A lost table that it has given up | |
+| `log/questions/TOPIC`, `log/answers/TOPIC` | What it [asks the operator](../docs/runbook.md#if-a-topic-asks) | `log-question` 1, `log-answer` 1 |
+| `log/old-manifests/TOPIC` | The keys of any manifests of 0.3.0 and earlier | `old-manifests` 1 |
+| `control/…` | The controller's snapshots until 0.3.0. Every cluster lists the folder | `control` 1 |
+| `manifests/TOPIC/R/EPOCH-N-VERSION-SEQUENCE.manifest` | A [manifest](../docs/storage.md#objects), which ends in `.sealed` at a split; or the controller's snapshot | `manifest` 1 to 4; `control` 1 |
+| `manifests/….proof` | Shows that the manifest of this name was stored | |
+| `regions/R/EPOCH-N.data` | [Points](../docs/files.md#the-file). The integers of a settled file may have [patches](../engine/lsm/src/main/java/io/skerry/lsm/coding/Patches.java) | `series-file` 2 to 5 |
+| `regions/R/EPOCH-N.volume` | A [volume](../docs/files.md#volumes), whose times are coded by [`VolumeEntry`](../engine/lsm/src/main/java/io/skerry/lsm/volume/VolumeEntry.java) | `series-file` 5 |
+| `regions/R/EPOCH-N.list` | The records of older files | `file-list` 1 |
+| `regions/R/EPOCH-N.table` | A range of a [table](../docs/storage.md#the-table-of-series), as [`PackedTexts`](../core/rows/src/main/java/io/skerry/rows/PackedTexts.java). Each is stored twice | `table` 1 |
+| `regions/R/EPOCH-0.table` | The whole table as a forced recovery found it. Only a purge deletes it | `manifest` 3 |
+| `regions/R/EPOCH-N.results` | [Cached results](../docs/querying.md#the-result-cache) of the files of the manifest with that epoch and number. It may be missing | `results` 1 |
+| `regions/R/EPOCH-N.first` | Marks a first flush's file until a manifest lists it | |
+| `probes/NODE`, `probes/init-…` | Tests of the store | Any bytes |
+
+A store of [backups](../docs/backup.md) has the data files and the audit under the same keys, and also these:
+
+| Key | Holds | Format |
+| --- | --- | --- |
+| `backup/catalogs/N` | A finished backup: the spec, the settings, and the names of its manifests | `backup` 1 to 3 |
+| `backup/manifests/…` | Those manifests | As above |
+| `backup/lost/cluster/audit/…` | A page of the audit of which a backup found no sound copy | |
+| `backup/cluster-id` | Whose backups these are | Text |
+
+### Local disks
+
+Only a log node's directory holds anything that matters. That node also keeps a [marker](../docs/log.md#every-start-is-a-recovery) of 4 KiB in `/dev/shm/skerry-marker-1-…`, which may be deleted at any time. A gateway's has the file `witness`, with the [latest commits](../docs/log.md#lost-quorum) that it has seen (`skerry-witness` 1). From level 6, gateways and storage nodes keep `last-start` (`skerry-last-start` 1), for [a start without the store](../docs/storage.md#faults-while-the-store-is-away).
+
+`N` rises with each segment and each start. The classes in [`log.store`](../nodes/log/src/main/java/io/skerry/log/store) give the layouts.
+
+| File | Holds |
+| --- | --- |
+| `journal-N` | Batches of any topic's entries, terms, commits and snapshots. Each record has a 24-byte header: `SKJ`, version, batch number, length, the record's checksum, and its own checksum mixed with `N`. The version is 2 unless the record ends its batch. An entry of several appends has their checksums before and behind it |
+| `index-N` | Every topic's state as segment `N` began (`skerry-log-index` 1), and a 12-byte slot for each entry that was not [regrouped](../docs/log.md#replay). The header's checksum is mixed with `N` |
+| `side-N-K`, `copy-N-K` | Runs of regions' entries (`skerry-log-runs` 1), as `RunFile` describes |
+| `floors-0`, `floors-1` | The sequence up to which each region's files may have been deleted (`skerry-log-floors` 1) |
+| `held-room` | Nothing. It holds [room for a restart](../docs/log.md#full-disks) |
+| `side-0-TOPIC.tmp` | Sound entries from behind damage in the journal (`skerry-log-remnant` 1), kept until the replica has recovered |
+| `aside-TOPIC-TERM-INDEX.NAME` | A copy of a file from [another history](forced-recovery-asks.md#histories) |
+| `cut-R-SEQUENCE.NAME` | Nothing. It voids that file's entries of region `R` from the sequence on |
+
+Index files and files of runs end in a copy of their header and slots (`skerry-log-trailer` 1), which is used if those are damaged.
+
+A start loads the newest index file and replays the segments from there. Batches are numbered without gaps, so a bad batch with a later one behind it is damage, and a bad last one is a torn write.
+
+### Rows
+
+A gateway parses a request into these rows. [`Values`](../core/rows/src/main/java/io/skerry/rows/Values.java) lists the values' tags.
+
+```
+schema = count:varint prefix:text suffix:text*    the metric names
+         spelling?
+spelling = 0x02                                   the prefix is a line's measurement
+       | 0x03                                     the one name came with its spelling added
+       | 0x04                                     as 0x02, for points that were stored renamed
+body   = lengths:u32 timestamp:i64 key value*     low 14 bits: key length; high 18: values length
+key    = (name:text value:text)* mark?            all labels but the metric name, sorted by name
+mark   = 0x00 length:u8 replica 0xFF              an HA pair's replica
+       | 0x00 0x03 0xFD revision:u8 0xFF            a revision from 1 to 255, from level 6
+       | 0x00 0x07 0xFE seconds:u24 readers:u8 column:u8 0xFF    a column of rollups, only in files
+text   = length:varint UTF-8
+value  = head:u8 payload                          high 5 bits: tag; low 3: payload bytes
+```
+
+[`RollupMark`](../core/series/src/main/java/io/skerry/series/RollupMark.java) explains the columns of rollups.
+[`Spellings`](../core/rows/src/main/java/io/skerry/rows/Spellings.java) specifies what a manifest keeps of spellings, and [`SpellingRuns`](../engine/lsm/src/main/java/io/skerry/lsm/file/SpellingRuns.java) what a file does.
+The NaN `0x7FF00000766F6964` is a *void*, which is no point. Below level 6 it [replaced the earlier write](../engine/lsm/src/main/java/io/skerry/lsm/migration/WriteContests.java) where a marked and an unmarked key had the same timestamp, and deletes in 0.6.0 wrote voids too.
+From level 6 a [fixed rank](../docs/ha-pairs.md#which-samples-show) decides. It holds from a region's first log entry that has bit 4 of its first byte set, and in the files from the serial that the manifest's `rankedFrom` names.
+
+In the log, keys and schemas are numbers in the region's table. [`PartEntry`](../protocol/write-protocol/src/main/java/io/skerry/write/PartEntry.java) specifies the entries:
+
+| Version | Its rows |
+| --- | --- |
+| 4 | [`DeltaRows`](../core/rows/src/main/java/io/skerry/rows/DeltaRows.java), each as its difference from the one before. Entries with no rows state the numbers that a new leader's first keys got, and later entries repeat each definition, as they do in version 3 |
+| 3 | [`NumberedRows`](../core/rows/src/main/java/io/skerry/rows/NumberedRows.java). A new leader writes these until it has loaded the table |
+
+A row's first region is `(high 32 bits of hash) × regions ÷ 2^32`, and each [split](../docs/splitting.md) halves a range. The
+hash is XXH3-64 of the key without its mark. With `--partition-by` it is `31 × hash + XXH3-64(label)` over the named labels that the row
+has, in key order.
+
+### Older formats
+
+All of these are still read. A new cluster's *format level* is 1 in 0.4.0, and one more in each release since, so 6 in 0.9.0. It rises when an [upgrade](../docs/upgrading.md) is finalized.
+
+| Written until | What | How it differs |
+| --- | --- | --- |
+| 0.3.0 | `regions/R/EPOCH-N.manifest` | A manifest |
+| 0.6.0 | `backup/starts` | Not read |
+| Level 2 | The mark `0x00 length:u8 replica 0x00` | A [claim](../engine/lsm/src/main/java/io/skerry/lsm/migration/OldReplicaTags.java) to a pair's unmarked points |
+| Level 2 | Entries of versions 1 and 2 | A [batch](../core/rows/src/main/java/io/skerry/rows/package-info.java) that spells out its keys and may be [packed](../core/rows/src/main/java/io/skerry/rows/migration/Packing.java); numbered rows |
+| Level 3 | `….afterL.data` | Only [lapses](retention.md#the-rules-in-090) numbered above `L` apply to it |
+| Level 3 | `index-N` | Its header's checksum is not mixed with `N` |
+| Level 4 | The spelling `0x01` | It belongs to a name in its region, and files do not record it |
+| Level 4 | `journal-N` and the log's other files | One header and checksum for a whole batch, no commits, and no trailers |
+| Level 4 | Tables, manifests and rollups | One copy, no proof, and no column `ENDS` |
+| Level 4 | Pages of the audit | They name no other, until the finalize of level 6 links them |

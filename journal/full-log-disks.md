@@ -176,3 +176,10 @@ uncommitted.
 | Other files leave less room than the open segment's small entries take | The replica admits no writes until their regions have flushed, and then frees the segment |
 | A pair loses a voter, and its learner has under two reserves free | A spare node is taken in first. With none, the learner is promoted after 5 s |
 | A drain, and every node that could take a replica has under two reserves free | It gets 409, which names them. One that is under way gets 409 after `--replace-log-after`, and goes on once there is room |
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/log.md).
+
+On Linux each node holds up to 64 MiB more, which a start on a full disk gives up to catch up with.
+If you lower the reserve, keep it above twice the largest request, and at least 4 MiB. A low reserve also slows bursts.

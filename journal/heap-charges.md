@@ -55,3 +55,26 @@ Bodies of 12 to 30 MB with a new measurement, tag name or 250 tag values in each
 - A file of 0.3.0 with an index over a 60th of `--scan-memory` fails queries with 422. Only a leak of names makes one.
 - A scan pays for the indexes that it loads, and not for those it finds cached, though they may be evicted under it.
 - A flush's arrays for each row and its file are still covered by the spare heap and not by a charge.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/writing.md).
+
+| Of | Limit | Past it |
+| --- | --- | --- |
+| A body, decompressed | 32 MiB, or 8 MiB of OTLP. It may have 65,536 gzip members, and 2,097,152 symbols | 413 |
+| Its rows, with their labels spelled out | 48 MiB. In remote write and JSON lines that is for each region. OTLP has only the next two limits | 413 |
+| All rows, in protocols other than lines | 2,097,152, and a third of `--gateway-buffer`, from 48 to 256 MiB. A histogram's buckets count their labels about once here | 413 |
+| All names and labels, counted for each use | 512 MiB | 413 |
+| A name | 1,024 bytes, or 3,075 for a metric in JSON lines | 400 |
+| A series' labels | 256, or 288 in JSON lines, and 16,383 bytes | 400 |
+| A line's fields | 10,000, and 262,143 bytes of values | 400 |
+| An OTLP point's buckets | 1,000 | 400 |
+| A number | 1,100 characters | 400 |
+| A timestamp | The years 1678 to 2262, and within [retention](../docs/removing.md) | 400 |
+
+Each bucket of an OTLP histogram is a row, with all its labels. So a collector's default batch, of 8,192 points with 15 bounds, fits 512 MiB if a series' labels are under 3.5 KB.
+Prometheus' names can pass that with a long command line. If a collector gets 413, give its `batch` processor `send_batch_size: 2000` and `send_batch_max_size: 2000`.
+
+A gateway has a thread for parsing larger writes for each 64 MiB of `--gateway-buffer`, up to its cores.
+In a smaller container, default heaps and buffers shrink to fit, and the node logs that. A gateway's default budgets also follow `--heap`: its buffer and its memory for queries are 284 MiB each in a heap of 2 GiB, and 85 MiB in 1 GiB. It warns if sizes that you set cannot fit. It does not start with a heap that is larger than its memory.

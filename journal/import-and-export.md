@@ -56,3 +56,41 @@ flush of 0.37 and 1.2 s.
 
 Parquet is the slow one, and was not profiled; its writer takes each label of each row singly. Gzip, even at its
 fastest level, pays for a large export only on a link slower than about 70 MB/s.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/writing.md).
+
+| A value | Is stored as |
+| --- | --- |
+| A whole number | A float, unless it is 2<sup>53</sup> or more, or the line has `"integers":true` |
+| `null` | A stale marker |
+| `NaN` without quotes, and with no such neighbour | A stale marker, since vmctl writes one so |
+| Any other `NaN`, and `+Inf`, `-Inf`, `Infinity`, `-Infinity`, quoted or not | That float |
+| Any other string | Text. A number in quotes gets 400, since either could be meant |
+| `{"text":"1.5"}`, `{"integer":2}` | That type |
+| `{"overwritten":true}` | No point. It keeps the time of a point that another of a pair's copies had replaced |
+
+A line of an exact export, of [`skerry unflushed --export`](../docs/runbook.md) or of `restore --match` may state its [spelling](../docs/writing.md#two-spellings-of-one-name), as in `"spelling":"grid"`, or `"spelling":"::grid"` if its name ends so. Its points then go to the series of that spelling, whether or not that is renamed. A spelling that does not fit the name is ignored.
+
+A timestamp may have decimals, down to a nanosecond. One that looks like seconds gets 400, unless `precision` is given or the line has `"milliseconds":true`.
+So does a line with two values for one timestamp, which a plain export gives for points within a millisecond. Export with `exact=true`. In a line that `skerry import` cuts into several requests, only neighbours are sure to be compared.
+
+With `"revision":N` a line names its [revision](../docs/writing.md#revisions). It gets 400 if the request names another.
+
+With `"replica_label":"NAME"` a line says which of its labels names the replica of an [HA pair](../docs/ha-pairs.md), and with `""` that none does. Otherwise the cluster's setting decides, as it does if `extra_label` adds that label.
+
+### Export
+
+| Parameter | Effect |
+| --- | --- |
+| `start`, `end` | Inclusive bounds. Numbers from 10<sup>11</sup> are read as milliseconds, microseconds or nanoseconds, by their size |
+| `precision=ns` | Gives nanoseconds. Without it, an `end` with up to three decimals covers its whole millisecond |
+| `exact=true` | Adds what an [import](../docs/writing.md#json-lines) needs to copy every type, timestamp and spelling, a line for each [revision](../docs/writing.md#revisions), [a pair's copies](../docs/ha-pairs.md#reading-or-deleting-one-replica) and [rollups](../docs/rollups.md#exports). Only the bits of a NaN are lost |
+| `rollups=last` | Gives each [rollup](../docs/rollups.md#exports) as its last point. Without it or `exact`, an export of rolled-up points gets 422 |
+| `format=csv` | The columns `metric`, `labels` (as JSON), `timestamp`, `value` and `text`. Text that a spreadsheet would run gets a `'` in front |
+| `format=parquet` | The same, with `labels` as a map, and exact `integer` and `unsigned` columns |
+| `label_columns=true` | Gives each label a column in place of `labels`, up to 256. One whose name is taken, such as `value`, gets `label_` in front |
+| `time_format=rfc3339` | Writes CSV's times as `2026-07-01T00:00:00+02:00` |
+| `timezone` | The zone of those times and of [calendar steps](../docs/querying.md#local-days-and-months). With it, `start` and `end` may be plain dates, each meaning that day's first moment |
+| `query`, `step` | Export a range query's result in place of `match[]`. Its warnings come in the header `skerry-warnings`. To import it, give it a name with `label_replace` |

@@ -35,3 +35,10 @@ Many entries of just under 1 MiB that commit together are applied together.
 
 Nine heavy shapes together were not rolled up within the test's 120 s, and lighter default seeds were chosen after that. An independent test gave those nine 30 minutes. They passed in 588 s, with steady progress, and a separate rollup of 1.2M series took 79 s against 76 s on 0.7.0.
 So the lighter seeds hide no failure of that case, but the build does not run most heavy shapes. `-Dskerry.shapes=44,20,138,104,14,12,10,95,39` does, given a longer wait.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/log.md).
+
+A request's share of one region is one entry, of up to 48 MiB. It crosses each link as one message, and all else on that connection waits behind it.
+For example, 30 MB take 5 s at 50 Mbit/s, on each of three hops. A write that is not through in 22 s gets 504, and may still be stored.

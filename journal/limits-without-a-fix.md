@@ -80,3 +80,19 @@ Each script kept its trigger, and now checks what holds instead. Its control sti
 | `skewed_short_lives_count_twice` | 1.11 times the true gain. By replica, 0.85 and 0.86, since a scrape misses the end of each life |
 | `known_two_cloned_voters` | The topic served nothing once the link was back, and the write was exported |
 | `lost_names_take_their_series`; `two_bad_sectors_take_whole_request` | 0 of 5 and 0 of 8 entries were left. All others were whole |
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/promises.md).
+
+These follow faults that are not tolerated:
+
+| Fault | What holds instead |
+| --- | --- |
+| All of a topic's log disks go back by under 10 s, all nodes restart, and the gateways lose their directories | The cluster is as it was then. The later writes can be [exported](../docs/runbook.md#export-a-log-directory) from the latest disks |
+| An idle topic starts on disks that are under 10 s old | It serves. If the latest disks are put back it stops, and what it took can be exported |
+| Two log nodes start from copies while the originals run, after a volume snapshot or a wrong `--original-is-stopped` | There are two quorums. What the originals took can be exported |
+| The cluster is lost just after a flush, and the store loses both that manifest and its proof | A restore gives the flush before, whole |
+| Every log disk loses both entries with a new series' labels, or both copies of a request's checksums | A [forced recovery](forced-recovery-asks.md#what-else-a-forced-recovery-can-lose) loses those rows, and no others. It serves no wrong value |
+
+An [exact export](../docs/ha-pairs.md#reading-or-deleting-one-replica) from before the finalize of 0.9.0 gives a replica's sample twice if it replaced a point without the label. To an import the second is a correction, so it outlives a delete by replica. The series shows the same, and a delete of it, or by `replica=""`, takes that point.

@@ -67,3 +67,26 @@ Leaders answer with a bit for each field, and the gateway takes those points out
 series but name only one in 2, 4 or 8 of them, and the others would have been stored. So a table that outgrows its memory
 now becomes a Bloom filter, which halves by folding. Admitting as many of a request's new series as still fit was not
 built: it would store some buckets of a histogram without the others.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/limits.md).
+
+An unnamed token is called `token-` and eight digits of its digest.
+
+Over HTTP, call `GET` or `POST /admin/limits`, with `name` and any of `points_per_second`, `new_series_per_hour`, `max_age`, `max_future`, `priority` and `concurrent_queries`.
+
+A limit holds for all gateways together, and the count of new series outlasts their restarts. Gateways that cannot reach each other each allow the whole limit.
+
+### New series
+
+A series is new if it has had no point for two days. For a write of older points, Skerry looks back to a day before the oldest.
+
+Without a limit, `skerry limits` estimates new series from a small sample, and counts far too few where under a tenth of a token's points begin a series.
+With a limit, the gateway asks the regions' leaders before each write. A write may then get 503 while a leader cannot yet tell, as in a failover of over 2 s. Some new series still pass uncounted:
+
+- A few pass in a region with over 524,288 series, or when a node's lists of series outgrow a quarter of `--write-buffer`.
+- Further spellings pass if their series was imported, or stored by 0.7.0 or another protocol.
+- While a leader is missing or reads its files, each gateway passes up to a tenth of the limit.
+- If the older files that a backlog needs cannot be read, or take over a minute, each gateway passes as many of its series as would fit if they were new. The rest get 503, and never 400. Raise the limit to let them in.
+- If a leader cannot read a region's last two days within a second, its rows pass until it has, unless the token is already over its limit.

@@ -96,3 +96,13 @@ Less is sent than is offered, since a connection waits for its refusal.
 - Goodput on a slow log is under 80% in half the runs. With requests of 25 lines it was 45%, and 97% of large live writes were stored, on shared cores.
 - Slow refusals work because senders have a limited number of connections. Over 2,000, a fast cluster was sent under twice its peak, of the five times on offer. Reading five times the peak of plain lines would by itself take more than a fifth of the CPU.
 - Behind a proxy that shares connections between senders, a live request may be read by back-fill's threads.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/writing.md).
+
+A trickle of small requests, such as corrections, passes like live writes.
+
+The gateway judges by a sample, so a request that only begins with old points may wait as back-fill.
+
+If live writes alone are too many, those of up to about 64 KiB go first. Larger ones wait unparsed, and get 503 after 2 s. So a backlog that is sent again and again costs little, and clears as soon as there is room.

@@ -204,3 +204,13 @@ stall, so that cause is inferred from the code and the logs.
 In the first two runs every write got 204, but the backlog was shallower than in the failed one. In the third, the zone's log and storage machines were cut
 off, and not its gateway. 33 of 14,985 attempts got 503, and all 1.53G points read back with the zone still away. Some refusals said that a node had
 no room. Others said that the log fails to serve an entry, of regions that later read back whole: the replayer seems to take a slow log for a damaged one.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/log.md).
+
+- To demote a voter, the leader commits the change, and puts it in the object store once the pair has every entry. It does not begin while the store is down.
+- A learner is promoted through the store alone. That is safe with no leader, since any two of the three include one of the pair.
+- To replace a voter, a learner catches up, the voter is removed, and the learner is promoted.
+
+So every voter that counts is among the stored ones, and a recovery knows whom to ask. Removed nodes cannot form a group of their own.

@@ -114,3 +114,40 @@ The fault suite ends topic 0's leader and a follower together. In one run under 
 | `old-disk-rejoins`, `silent-disk-is-lost`, `no-rejoin` | 1 |
 | `second-crash-proves-old-disk` | 7 |
 | `read-error-is-damage` | 20 |
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/log.md).
+
+### Starts
+
+| Event | What happens |
+| --- | --- |
+| A voter is silent or lags for 2 s, or its disk hangs for 3 s | It is [demoted](../docs/log.md#members) until it has caught up. After `--replace-log-after`, a spare node replaces one that is dead or keeps crashing |
+| A replica is far behind | It takes a snapshot, and fetches the unflushed entries that it skipped |
+| An entry fails its checksum | It is fetched from a peer, and its region is asked to flush |
+| A node meets an unreadable sector as it starts | It changes no file and keeps trying, since the error may pass. It gives the sector up, and is mended, once each topic has demoted it or has a peer that holds every entry as far. Until it is ready it is then the one bad disk |
+| A node cannot read its disk at all | It ends, and changes no file |
+
+The marker counts only for the node's very next start, in the same `--dir`. A node's scrub reads 4 MiB/s.
+
+If all three of a topic's machines restart, and one has an unreadable sector in a journal that may reach further than the other two, the topic waits until the sector reads or the node starts on an empty directory.
+
+`skerry lost-disk` needs a gateway and the store.
+
+If you named the wrong node, keep its directory, and delete the object in the store that its refusal to start names.
+
+### Rollbacks
+
+- The object store has each topic's birth, its regions' manifests, and a note of its progress from every 10 s. An idle topic logs an empty entry for each note.
+- Storage nodes and gateways are *witnesses* of the commits that they have seen, and a gateway keeps the latest in its directory. The replica waits a second for them, and a later answer still stops the topic.
+
+A topic that is behind this proof serves nothing, logs nothing and keeps its members. So nothing is read short or deleted, and the latest disks can still be put back. Other topics go on.
+
+These cases outside the [fault model](../docs/promises.md#fault-model) cannot be prevented. The writes can be [exported](../docs/runbook.md#export-a-log-directory) from the disks that took them.
+
+- A rollback of all three disks goes unseen if it passed no flush and no note. That takes under 10 s, or longer if the store was away or the disks nearly full.
+  If it passed a write, all its witnesses must have restarted too, and the gateways must have lost power or their directories.
+  If it passed none, nothing is lost. But the topic then goes on from those disks, and the ones that you took out become the old ones: do not put them back, since they may name a manifest that has since been removed.
+- Two voters that are started from copies make a second quorum, if the originals are cut off and still run. So a log node refuses a copied directory while its last address is silent, even if that accepts connections.
+  Stop the original for certain, and then give `--original-is-stopped`. A snapshot of a whole volume is not recognised as a copy.

@@ -27,3 +27,14 @@ The plan had one list. Two gateways that each added a rule would then have lost 
 ## The test
 
 A series with a lookback of its own must read as if a stale marker followed each of its gaps by that much. `LookbacksTest` compares the two on 2,000 random queries, with random rules that overlap.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/querying.md).
+
+A series that falls silent counts for that long too.
+
+A series takes the longest of the lookbacks whose selectors it matches, or else the cluster's, which `skerry lookback 1m` sets. `--remove` removes one, and there can be 64. Over HTTP, `POST /admin/lookback` takes `period`, `match[]` and `remove=true`.
+The parameter `lookback_delta`, or `max_lookback`, overrides them all for one query.
+
+Select by the metric's name where you can. If a query's own selector does not tell which lookback applies, it is read once for each, and its joins run on the gateway.

@@ -228,3 +228,16 @@ flushed when its oldest entry is `--flush-age` old, when the log asks, and by `P
 
 Readers keep flushed buffers alive, which does not count against writers. When that passes one more
 budget, less the tables and what the buffers have over 100%, the oldest reads fail. They always have a quarter of it.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/storage.md).
+
+The [rules of 0.7.0](#the-rules-in-070) still give the finer levels, with these changes.
+
+- Files that wait for the store stay in the heap up to a sixteenth of the budget, and then [spill](spilled-files.md).
+- Requests with only a few percent of their rows in a slowed region are [held back last](whom-to-hold-back.md).
+- A large replay no longer stops sooner to leave room for smaller ones.
+- A flush no longer uploads. Uploads have a queue of their own, and run 4 to 32 at a time.
+- What tables borrow counts as buffers.
+- A buffer with very many labels is flushed early, so that its index fits.

@@ -48,3 +48,14 @@ A fiftieth of the national day ran on six storage nodes with 20 regions, so each
 
 The bytes did not grow, because ranges had overlapped. With six nodes a region often returns to one that has its older files, so both columns are lower than at full size.
 The cost falls on a lone cold read of one series, which now fetches megabytes for each young file where it fetched 100 KB.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/storage.md).
+
+If the target dies just as its claim lands, the old leader claims the region back after 0.9 s.
+
+The target first fetches up to 128 MiB of files with points of the last six minutes, so that rules need no store there.
+A target that has not caught up after 6 s claims anyway, one region at a time, and reads wait for the rest. If it has no room, or cannot reach the store or the log, the move fails and the region stays.
+
+The shortest replays go first, and all go before those of moves.

@@ -53,3 +53,13 @@ leader never learnt the new address. A learner with no leader now greets its pee
   of them reads the store or reaches a third node. That is two old disks at once.
 - A directory is checked against its node's last 16 starts. One that is older passes as an old disk.
 - The store reads of a start were not measured at 1,000 nodes.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/deploying.md).
+
+An `--id` has up to 63 letters, digits, `.`, `-` or `_`. Each start of a node is recorded in the store, and nodes talk only to the newest start.
+
+- A second process with the `--id` of a running node is refused. So is an id that another role has had.
+- If the first process is only paused or unreachable, the new one takes over, and the old one exits when it returns.
+- A `--dir` that last ran on another copy of the store is refused. A copied cluster and its original refuse each other's connections.

@@ -85,3 +85,13 @@ or they may be over 5 s old. It does the same for a change that lay unread for o
 The network can also hold a request up on an open connection, and it then looks new. So a delete gets 503 if the same delete began
 while its connection had been silent for over 1 s. So does a period of retention, if the same rule or the default was given
 a longer one in such a silence. A new controller does not know what the last one did, so it refuses any delete or shorter period whose connection has been silent since before the takeover. Send it again, on that connection or a new one. Other changes take no points, and are not refused for this.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/controller.md).
+
+An admin request gets 503 if too many wait, and 504 after 10 minutes, but work that has begun goes on. To give a change up, close the connection.
+
+A request that the network holds up looks new. So a shorter retention gets 503 if its connection's silence shows that it may be a late copy. Send it again. A delete [runs once](../docs/removing.md#repeating-a-delete), however late a copy comes.
+
+Gateways and storage nodes hold a lease of 5 s on their settings, which they renew from topic 0's log nodes or from the store. A gateway also renews it before it answers each read, in case its machine was suspended. A read names its settings' version, and a storage node that is behind renews its own lease first.

@@ -91,3 +91,30 @@ So that join stops at the first one, and the gateway plans again without it. Oth
 ## Cost
 
 See [the parsers' times](untimed-lines.md#cost).
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/writing.md).
+
+A success is a 200, whose `partialSuccess` counts the points that were left out, such as exponential histograms, or that a later point of the request replaces.
+
+| What is sent | Is stored as |
+| --- | --- |
+| A histogram or a summary | Series that end in `_count`, `_sum` and `_bucket`. A name that already ends so, or in `_delta`, gets one more underscore, and so does `target_info` |
+| Two metrics of one name and scope, with another unit or kind | The first. The other is left out if they come in one request |
+| The service | `job` and `instance` |
+| The scope | Labels that begin with `otel_scope_` |
+| An attribute | A label. If a resource's clashes with a point's, it becomes `exported_NAME` |
+| What only describes a resource: `process.*`, `telemetry.*`, `os.*`, `webengine.*`, `host.arch`, `host.cpu.*`, `host.image.*`, `container.image.*`, `container.runtime*` and `container.command` | Labels of `target_info` alone, unless they are partition labels. Every series has their hash as `otel_resource`, so a new `process.pid` begins new series |
+| A command line: `process.command_args`, `process.command_line`, `process.title`, `container.command_args` and `container.command_line` | Only a digest, since it can hold a password. Its key is the cluster's id, so such a process begins new series in a restored cluster |
+
+To use a description, write `info({"process.cpu.time"})`, or join `on (job, instance, otel_resource)`.
+
+Two processes' deltas would replace each other, so they are left out unless their resource has `service.instance.id`, `faas.instance`, or `process.pid` together with the name or id of a host or pod, or with `container.id`.
+
+A cluster from before 0.9.0 translates names as Prometheus does, but keeps letters outside ASCII. The counter `http.sent`, in bytes, is then `http_sent_bytes_total`, and every attribute is on every series, command lines too.
+Names that become one, such as `meter.id` and `meter_id`, share a series.
+
+A partition label cannot change: series that no longer have it are spread by all their labels.
+
+Labels are texts, so the attributes `1` and `"1"` name one series, and so does one attribute on a resource and on a point. A sender that makes such a change goes on in its series.

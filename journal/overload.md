@@ -165,3 +165,12 @@ taking snapshots 8%, decoding the task 6.5%, and sending confirmations 3%.
 | Reads that arrive together, sent together | They are already: when the driver sent fours, the nodes' loops used 0.44 cores against 0.67 to 0.73. Gathering four at a gateway would take 0.4 s on an ordinary day, so it was not built | |
 
 What is left is the work for each region, which needs an index of series.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/querying.md).
+
+Lower ranks still get one turn in 16, and one in three among long scans that have begun. Within a rank, tokens and senders take turns, and a site's query does not wait behind queries of the whole fleet.
+
+A burst, such as a board's panels, waits and is answered. Only when a queue goes on growing for 15 s, or for 2 s past 400 reads, do reads get 503, with `Retry-After` and the word `overloaded`. The sender with the most waiting reads loses first.
+While live writes get 503 and most storage nodes or their machine are short of CPU, so do most long reads of the last two ranks, such as a panel of the whole fleet.

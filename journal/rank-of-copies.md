@@ -132,3 +132,57 @@ Less than an hour is stored as an hour, since `Skew` needs that reach and 0.8.0 
 The last was missed at first, when only one node had not heard of the finalize. Now all of them forget it in a quarter of the seeds, which also keeps both kinds of file side by side to the end.
 
 `UpgradedAnswersTest` does the like with the real 0.8.0. `PairReadsTest` runs its cases under both rules.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/ha-pairs.md).
+
+- Choose a label that no series has for another purpose. Partition labels, `job`, `instance`, `cluster` and `db` are refused. Two pairs that send the same series each need their own `cluster`.
+- The interval is that of the slowest series, up to a year. Quicker series tell theirs by their samples, so anything under an hour counts as an hour. Polls that are rarer than declared can count twice. `skerry replica-label --interval 1d` changes it.
+- A pair takes twice the room of one sender, and [several times the CPU](rank-of-copies.md#what-a-scan-costs) to query. [Limits](../docs/limits.md) count its points twice, and its series once.
+
+The first replica is the one whose name is shorter, or else sorts first.
+
+A sample of the other shows only if the first has none within half an interval, and leaves a gap of one and a half.
+
+A gap is not filled if the first replica's next step makes up for it, since its scrape was only late.
+
+A stale marker shows only if the other replica has no sample in the next interval and a half. If that has sent nothing since, PromQL ends the series as long after its last sample. Neither wait exceeds half an hour.
+
+A replica cannot correct a point that was stored without the label. A [revision](../docs/writing.md#revisions) has no replica label either, and `replica=""` selects it.
+
+Until an [upgrade](../docs/upgrading.md) from 0.8.0 is finalized, of a replica's write and one without the label the later replaces the other, unless it is a replica's first of a time that is already corrected. What was replaced then stays gone, in backups too.
+
+### Reading or deleting one replica
+
+A matcher on the replica label selects the copies themselves, in any read or delete. A retention rule cannot have one. A replica's name of over 126 bytes becomes its hash.
+
+```sh
+skerry export --match 'up{replica="b"}'                 # what b sent
+skerry delete --match '{cluster="east",replica="b"}'    # leaves all that a sent
+```
+
+An [exact export](../docs/querying.md#export), such as the JSON of `skerry export`, and [`restore --match`](../docs/backup.md#restore---match) always give the copies, so that an import makes a pair of them again. Give the receiving cluster the label and the interval first.
+Restored copies do not replace a correction. To undo one, delete it by `replica=""`.
+Where one write had replaced another before the upgrade from 0.8.0, they bring that back too: the copy that lost is emptied at that time.
+Finalize an upgrade before you export for another cluster. Until then a replica's sample that replaced a point without the label is also given without it.
+
+A delete that names no replica takes its range from every copy. It also takes the other replica's sample of a deleted scrape, if that lies just outside the range and would show in its place, and a stale marker that only the deleted samples hid.
+So it rewrites files, and waits while one near either end is damaged or missing. A delete by replica waits for any such file in its range. Later deletes wait behind either, and `skerry status` names the file.
+If that is lost for good, repeat the delete with the same selectors and without bounds, or with bounds two days beyond the file's times.
+
+An exact export keeps old and new in separate lines. A plain one joins them in the gateway's query memory, and gets 422 if the old ones do not fit.
+
+After the label is ended or renamed, a delete or restore by `{replica!="a"}` is refused, since it would take both copies.
+
+### Limits
+
+Timestamps alone decide, and cannot always tell which samples are of one scrape. So a change of replica can add or hide a scrape, and clocks that differ by half an interval can misplace a counter's increase.
+No sample is lost, since a matcher on the label reads them all.
+
+- If the second replica scrapes half an interval or more after the first, the newest scrape shows twice until the next arrives.
+- A scrape that is over half an interval late can show twice, if its replica missed the one before or has not sent the next on time.
+- If neither replica has three scrapes in a row, a sample can be hidden.
+- With such clocks a counter can fall at a change of replica, in a plain export and in a subquery of an expression, such as `rate((x * 8)[5m:])`.
+  `rate`, `irate`, `increase` and `resets` pass over such falls in a selector and in a subquery of one, such as `rate(x[5m:])`. They do so for differences of up to 128 intervals and at most an hour, and for a selector also by remote read.
+  They may then lack a value, or count a restart twice if the target lived for only a few scrapes.

@@ -67,3 +67,15 @@ A restore from a cluster's own store does not search, and asks whenever another 
 
 `DeleteRefusalsTest` sends seeded ranges into rolled-up time amid moves and a split, follows each refusal's remedy, and counts the readings. `LaterDeletesTest` makes seeded deletes of plain, paired and rolled-up series
 across a backup, a purge, a split, moves and a controller's death, and compares both kinds of restore with a model.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/removing.md).
+
+- A comparison of a tag takes only series that have the tag.
+- `_measurement="m" AND _field="f"` takes the metric `m_f`. Give both, since `net_response_time` may belong to `net` or to `net_response`. With such a name, it is refused if it matches a series that lines [spelled in the other way](../docs/writing.md#two-spellings-of-one-name), or that no line has written. Delete those with `--match`.
+- `bucket=DB` takes the series without a label `rp`. If other policies have matching points, give `DB/RP` or `DB/autogen`. If the db's own name has a slash, give `db` and `rp` instead.
+
+A backup may hold series that would have had the delete refused. The audit lists those selectors as `doubtful`, and [a restore stops on them](../docs/backup.md#erasures).
+
+A delete gets 400 for an unknown parameter. `delete_series` also takes an export's `precision`, `extra_label` and `extra_filters[]`. To delete only the first of two spellings, add `__name__!~".+::.+"`.

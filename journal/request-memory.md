@@ -27,3 +27,20 @@ Light bodies hold at most half of the budget between them, so newcomers cannot t
 
 Long URLs, headers and forms have a second budget of the same kind, half as large. They stay charged until the answer, and a running request cannot be evicted, so in one budget waiting queries could have shut writes out.
 The first 6 KiB of a connection are not counted, so an ordinary request touches nothing shared.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/deploying.md).
+
+| Limit | Value | Past it |
+| --- | --- | --- |
+| Client connections to one node | 20,000 | Closed |
+| URL; headers | 1 MiB; 16 KiB, and 200 headers | 414; 431 |
+| A form body | 1 MiB | 413 |
+| Parameters | Under 10,000 | 400 |
+| All bodies that are still arriving | An eighth of the heap | 503 for large ones: first the stalled, then those furthest from their end |
+| All long URLs, headers and forms, until they are answered | A 16th of the heap | 503, or closed, for the largest |
+| Waiting pipelined requests | 1,024 | Those are answered, and the rest are not run |
+| A body's arrival | 30 s | 503 |
+| Unread answers | 30 s, and 128 MiB in all | Closed |
+| An idle connection | 6 minutes | Closed |

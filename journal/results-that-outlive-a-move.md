@@ -50,3 +50,12 @@ That is during the first round, in which every region stores once. The run had 1
 Each has a scripted case now. The simulator's chaos catches `stored-result-is-stale` in its seventh run.
 
 We had expected a restart to test the heir's own rows. It did not: the object came before the replay, whose rows the cache then heard of as usual. The tests now delay it.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/querying.md).
+
+A region stores up to 256 KiB of its refreshed panels with each flush, and hands them on when it moves. So after a move or a failover they compute only the steps since then. Those with a subquery or `time()` start afresh.
+
+Skerry never moves a step, so make `start` a multiple of `step`, as Grafana does. An instant query at a new time is not served from the cache.
+Nor is a region's result of over a 32nd of `--scan-memory`, or what a query has beyond half of `--result-cache`.

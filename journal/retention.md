@@ -82,3 +82,16 @@ The third row includes a wait of up to 6 s for the nodes' next look at their fil
 
 The median has no planted bug. Without it the pace limit still holds, and a run is too short for
 twice the pace to reach a point. `RemovalLimitsTest` covers it.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/removing.md).
+
+A dry run counts in `drops` for 30 s, or a `timeout` of up to 120 s. If that fails, `count_error` says why.
+
+The grace counts running time. Queries of a time that was opened again come with a warning. Clocks that go back act as a longer period does, and retention makes up for a short stop by itself.
+
+To keep files short, days are joined only up to an eighth of the default period, and not at all if that period is under 56 days.
+
+Expired points leave the oldest file first, so that a longer period never shows a value whose correction is gone.
+When retention is lengthened, the old cutoffs are stored as a delete, called a *lapse*, so that a partly dropped time does not come back.

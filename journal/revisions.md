@@ -112,3 +112,11 @@ Writes are still not proven within 3%, since the control differs by as much.
 | Rollups are made without the revisions | 6 |
 
 `RevisedScansTest` does the like for one region's awkward values, read in parts and small batches. `RevisionsTest` goes through each route and command, with all 255 revisions.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/writing.md).
+
+A request gets 400, and stores nothing, if it has a revision and any series has the [replica label](../docs/ha-pairs.md#correcting-a-reading) or labels within five bytes of their limit. Of JSON lines only that line is left out.
+
+With `max_revision=N`, from 0 to 255, it answers as if higher [revisions](../docs/writing.md#revisions) had not been written. That gets 422 if its range, or the reading that a bill starts from, may be rolled up, so give an export or a listing a `start`.

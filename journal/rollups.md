@@ -84,3 +84,23 @@ A bucket takes the room of about seven points, and the query time of about twent
 An independent test found `increase` giving NaN over rollups where the raw points gave an infinity, since a reader subtracts what it has already seen of a bucket's falls. Means of values near 10<sup>308</sup>, which some devices send for "no reading", overflowed too.
 Mending each formula would have left the order of overflows wrong. So a value beyond 10<sup>290</sup> now stays a point, and the points on each side of it make buckets of their own. A series of nothing but such values is not made smaller.
 Three of the four cases of `RollupReadsTest.extremeValuesGiveWhatTheRawPointsGave` failed before.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/rollups.md).
+
+Rollups include late readings, corrections and deletes, and count an HA pair once.
+
+- A resolution must divide a day, and of any two in a cluster one must be a multiple of the other. That includes a former resolution, until its points expire. Where several rules match, the finest counts.
+
+- A new period alone keeps a rule's rollups, and is refused unless they outlast it.
+- A window that cuts a bucket is estimated as if the points were evenly spaced, with the whole bucket's minimum and maximum. Other functions use each bucket's first and last value.
+
+Raw points go on answering until compaction replaces them, up to 45 days after their grace.
+
+A delete by the replica label gets 400 if it reaches back to rollups.
+A bucket expires when its end does.
+
+Rolled-up times stay closed to writes even under a longer period, since a bucket cannot tell a new point from one that it holds. Times whose rollups had expired open again.
+Skerry remembers each such change until the new period has caught up, and refuses one that would make more than 64.
+To open rolled-up times, let the rollups expire: give the same selector its former period with `--rollup none`, wait for the grace, and then lengthen it. That works only if no other rule that may match its series has been added or lengthened since.

@@ -30,3 +30,9 @@ The counter of such rows, its warning and its alert are gone. `{site=""}` now as
 | Move an upgraded cluster's rows over all regions | Every region would take files from one, which is a new mechanism. Splits already divide a region as far as its load needs |
 
 A misspelt `--partition-by` no longer overloads a region. It costs only the pruning of queries. `status` warns of it from the rows that leaders already sample to find hot keys, so gateways count nothing.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/data-model.md).
+
+In a cluster that began before 0.7.0, series without partition labels share one region, until it splits.

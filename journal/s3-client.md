@@ -61,3 +61,9 @@ These were reasoned, not measured.
   and the check would then be missing without a sign. A refused digest is sent again.
 - **Missing credentials are an I/O failure, not a mistake in settings.** They may come from a service
   that is briefly away, and a supervisor should start the node again.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/deploying.md).
+
+An upload needs an answer with an `ETag`, and times out after 30 s plus 2 s for each MB. Calls for credentials follow the Java SDK's own rules on proxies and authorities. A directory that is not mounted counts as a store that is down.

@@ -50,3 +50,17 @@ The secret and tokens have no measurable cost. TLS costs 10 to 17% of the points
 
 Both are `tools/bench/security-cost --series 1M --shuffled --rate RATE --duration 15s` after a warm-up of
 25 and 30 s. Compare only within a row.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/deploying.md).
+
+Clients send a token as `Authorization: Bearer TOKEN` or `Token TOKEN`, or as the password of any user, in Basic authentication, `Token USER:PASSWORD` or a write's `p=`. An unknown token gets 401, and one of the wrong kind gets 403.
+A token may be listed under several kinds, and be [confined to a `db`](../docs/limits.md). The file must end with a line break, since a line that is cut short could lose its `db`.
+
+Any token may call InfluxDB's `/query`, which names other dbs only to a token that may read. A TLS key is RSA or ECDSA, with no passphrase.
+
+Open connections outlive a certificate, so an expired one shows only when a node must dial again.
+
+A browser gets 403 for a change that another site's page asks for. A node with neither tokens nor TLS answers queries only at an IP address, `localhost`, its `--listen` name, `host.docker.internal` or `host.containers.internal`.
+To serve another name, as behind a proxy, use tokens.

@@ -81,3 +81,10 @@ midnight came with the month before. That is why a larger layer takes in those b
 
 `RegionModelTest` settles at random, with deletes in mid-merge. The simulator settles about ten times a run, and caught `settled-layer-goes-under` and
 `settling-loses-last-instant` within its first eight seeds.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/files.md).
+
+A node runs two merges at once, at low priority, each in a sixth of the [spare heap](../docs/storage.md#the-bound). A merge takes up to 2 GiB of files, so a very busy region's month keeps several layers.
+A move ends a merge, and the new leader starts it again. Merges go around a damaged file, which the node's log names.

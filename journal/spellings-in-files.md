@@ -48,3 +48,14 @@ A file of level 4 records nothing, and its series have the spelling that level 4
 - If a series' last file expires while the first rows of a second spelling are unflushed, a read may show them renamed and the flush store them plain.
 - A manifest takes 12 bytes for each name, as in 0.7.0, and as much for each measurement of each db. That is about 2 MB at most.
 - Dbs are told apart by 8 bits of a hash, so that a purge leaves no name of one. One pair of dbs in 256 shares its doubts.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/writing.md).
+
+Of two spellings of one series, the later is stored with its measurement added, as `grid_power_max::grid`, so that neither overwrites the other. That lasts as long as either has points, and `skerry status` reports it for a day, so rename one of the two at its sender.
+
+To query or delete both, use `{__name__=~"grid_power_max(::.+)?"}`. A delete by the plain name is [refused](../docs/removing.md#deletes). Retention keeps a renamed series for the longer of its two names' periods. A line that itself has a field such as `power_max::grid` is refused.
+
+Files record each series' spelling. If one db gives a name in two ways, reads and flushes of its new points look into older files. They are then slower, and fail if the store does not give those. Past 32,768 measurements in a region, that holds for other names too.
+An exact export carries spellings to its import. A series from any other source has none until lines write to it.

@@ -105,3 +105,17 @@ A flush indexes each label of each key, in up to 100 bytes, while a buffer holds
 A buffer now counts its keys' labels, and ends when they would take half of the heap for flushes. That heap is a merge's and half of `--write-buffer`. A flush starts only if it fits or runs alone.
 
 The first count missed the newest rows, which wait unsorted, and the second took a row to have three bytes at least. It can have one.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/storage.md).
+
+| Limit | Default | When it is reached |
+| --- | --- | --- |
+| `--spill` | 4 GiB | Files stay in [memory](../docs/storage.md#memory), and writers are slowed and then refused. An eighth of `--spill` is always left free on the disk |
+| The log's disks | | The log keeps all that waits. The heavy senders of a region that crowds it are slowed first. Then [all writes get 503](../docs/log.md#full-disks) |
+
+After a node has lost two spilled files within a minute, it spills nothing for a minute.
+Replays and followers spill too. Deletes, splits, backups and `/admin/flush` wait for the uploads, and a move is declined if its target cannot replay the backlog in about 8 s.
+
+Uploads run 4 to 32 at a time: more while that does not slow them. Regions share them equally.

@@ -63,3 +63,12 @@ a replaced gateway of its children.
 Of ten planted bugs, random faults caught eight within 89 seeds. `SealTrigger` was added to aim at the
 seal. In 140 seeds it caught the ninth, a seal that ends with its leader, eight times. The tenth, a
 sealed region that answers reads, was caught once, by chaos.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/splitting.md).
+
+At most 64 splits run at once, and none is ever undone. The parent flushes again until little comes in during one flush, so a region whose uploads lag is split only once they catch up.
+
+Each child rewrites its part of the recent files.
+[Settled files](../docs/files.md#compaction) stay shared until a merge, a purge or a third split, so a split does not rewrite the history.

@@ -58,3 +58,19 @@ A controller needs the snapshot of its state, which is in the store. A standby t
 
 On real processes with MinIO, on a machine with over twice as much load as cores, a gateway was ready 3.7 s after it was killed. A storage node rejoined about a second after it had found the store away.
 The simulator catches `deferred-start-trusts-store` and `deferred-start-reuses-generation`.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/storage.md).
+
+| Fault | Writes | Reads |
+| --- | --- | --- |
+| A storage node dies, and its regions have followers | Go on | Go on. Followers keep the manifest, the table and the newest files on their disks, and new ones get those from the leader |
+| The same without followers | Go on | Fail until the store or that node is back, with an error that names the store. After the first 15 s that takes 3 s. Its regions show as `logging` |
+| A storage node stalls, or restarts on its own directory | Go on | Go on once it has replayed. After a power loss its cache may lack the last half minute's files |
+| A storage node is drained, and its regions have no followers | Go on | Go on, since the drain waits for the store. SIGTERM waits for only 30 s |
+| A gateway restarts on its own directory | Go on, for 15 starts in a row | Go on |
+| A split is at its last step | Go on | Fail for that region until the store is back |
+
+A node restarts without the store only at the same address, with the same `--store`, and while a controller that it knows is running. An empty, old or copied directory needs the store, as do log nodes and controllers.
+Such a node uses the store again once a controller has seen that it is the cluster's. Otherwise it exits with 1, and its next start is an ordinary one.

@@ -80,3 +80,15 @@ other nodes, so an export that outlasts the delay after a move can still break.
 - The simulator's readers and `ClusterReadTest`'s 300 fault seeds use the new stream, with parts of 64 points.
 
 PromQL still holds a series whole, and keeps its limit.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/querying.md).
+
+An exported query may have 11 million steps. If it works on each series by itself, as `consumption(meter_kwh[step()]) * 0.3` does, it streams too, with no limit on its series.
+Other results must fit in the [query's memory](../docs/querying.md#limits). So must JSON lines over 11,000 steps or over calendar steps of unequal length, so use CSV or Parquet for those.
+
+An export that cannot go on breaks its connection, so it never looks complete, except to an HTTP/1.0 client that ignores the reset. Writes, merges, moves and splits do not disturb it.
+A storage node that gets SIGTERM hands the rest of the regions that it has begun to the gateway. That must take under 30 s, and fit in a temporary file of four times `--query-memory`.
+It can break if a storage node dies in the middle of a region, if query memory runs out, or if slow readers hold more than a write buffer of flushed data.
+It also breaks if a file that it needs is deleted, by `delete --purge` or after its node has been out of touch with the region's leader for `--deletion-delay`.

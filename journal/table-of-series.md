@@ -138,3 +138,23 @@ The census behind [limits on series](limits.md) stays. It must know each metric 
 
 The simulator's witnesses now come with schemas that are new, its tables start again within seconds, and some seeds finalize an upgrade midway. Three planted bugs are caught within 41 seeds:
 `table-continued-before-replay`, `translation-stays-provisional` and `purge-spares-table`.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/storage.md).
+
+Label sets are told apart by 104 bits of a hash with a secret seed, so a region with a million of them confuses two once in 10<sup>19</sup> tables.
+
+Nothing is taken out of a table. Instead the leader starts an empty one, and the series that are still written are logged again. It does so for a purge, when half of the table has been unused for a day,
+or when one table's labels pass a sixth of `--write-buffer`, for which the cure is a [split](../docs/splitting.md).
+
+A node's tables have three quarters of `--write-buffer`. They can grow by a quarter more at the cost of the buffers. Past that, some start again at each flush and the rest stay, so the log grows with the excess.
+`skerry status` and `SkerryTablesNearlyFull` warn as soon as one node's death would fill the three quarters. Series that have ended count until their table starts again.
+
+Tables are stored as `.table` objects, each of them twice. Files do not depend on them, but unflushed writes do. A leader that finds a copy lost makes another at its next flush.
+If both are lost and a new leader has writes that need them, the region stops and `skerry status` names the objects.
+Put one back, or give those writes up with [`force-recovery`](forced-recovery-asks.md#what-else-a-forced-recovery-can-lose). In all other cases the leader starts a new table, and nothing is lost.
+
+Followers hold their regions' tables too, but leaders' come first. A follower whose table does not fit stops and leaves reads to the leader, and `skerry status` says so.
+
+A summary of a region's labels covers `=` and a list of up to 256 values. Any other expression rules out only the regions without that label. Times from before the table last started are not summarised, so the region is asked about them.

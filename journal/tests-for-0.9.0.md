@@ -87,7 +87,7 @@ After the finalize a model of its own judged each copy, and the joined series wh
 | The finalize with no fault, or with a storage node or the controller killed. Two of these, and the writes after them, were made while the store took no files | 3 | The same, and as the model has it |
 | From 0.7.0, and then deletes, purges and rollups; the backup of 0.8.0 restored whole, finalized and settled | 1 | The same |
 | `restore --match` of four stages' backups into a new cluster | 1 | The same, after the fixes |
-| Exact exports of those stages into a new cluster | 1 | The same from the finalize on. Earlier ones [gain points without the label](../docs/known-issues.md#lost-data-and-wrong-answers) |
+| Exact exports of those stages into a new cluster | 1 | The same from the finalize on. Earlier ones [gain points without the label](../docs/known-issues.md) |
 
 The first two runs ended early, by mistakes in the script. None killed a gateway in the finalize, had followers, or split a region after it. `RankTest` has the last two, and passed seeds 0 to 40 after the fixes.
 Reading the code and directed cases found [four faults](rank-of-copies.md#what-an-independent-test-found), which are fixed. An upgraded cluster with a label and no interval keeps its hour, and needs an interval for another label.

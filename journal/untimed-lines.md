@@ -58,3 +58,21 @@ A profile of those put 29% of the time in the search for namesakes, which hashed
 | Exact names | | 735, 581, 569 | 636, 525, 540 |
 
 So exact names gained about 9%, and now cost what the others do. Both are still up to a quarter dearer than 0.8.0, with no one plain cause.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/writing.md).
+
+A line without a timestamp gets the gateway's time, whatever the `precision`, and no two requests get the same one. Such lines of one series are all kept, in order and a millisecond apart, and the answer waits until the last one's time has passed.
+If a series has over 1,000 in a request, they are about 8 µs apart. PromQL and exact exports then see them all, but remote read gives one for each millisecond.
+
+In names and tags, a backslash escapes a comma, a space and, except in a measurement, `=`. Strings may span lines, and have the escapes `\"`, `\\`, `\n`, `\r` and `\t`.
+A line is refused if it has `NaN`, an infinity, text that is not UTF-8, or a control character in a name or tag. So is one with a tag that is repeated, empty or named `__name__`.
+
+On any write, `org`, `consistency` and `no_sync` are ignored, and `extra_label` may be given 32 times. `X-Scope-OrgID` gets 400 if it is empty or names several, and on a call that concerns every db.
+
+Native histograms get 400, as do exemplars in remote write 2.0, but the plain samples beside them are kept.
+
+InfluxDB's `/query` answers in JSON or MessagePack.
+
+Two gateways give the same time only if 1,024 gateway ids have joined since the older one did.

@@ -87,3 +87,16 @@ From reading the code, two answers that already depended on how points lay in fi
 
 - A file of 0.5.0 or earlier can list a key that has no points in it. A list of labels with no matcher showed that key for the file's range, and a volume does not.
 - A read looks beyond its range for a pair's copies if any key that its labels select has a mark, even under another metric. A file that has only such keys is now not opened.
+
+## The rules in 0.9.0
+
+These add to [the manual](../docs/files.md).
+
+A list with no matcher may include labels from just outside its range.
+
+A leader makes volumes when it has no merge to do, and leaves out the newest eight files while they await a merge. A file that no sound volume describes is simply opened, so losing a volume costs only time.
+Backups have no volumes. After a restore, leaders read all their files once to make them.
+
+The records of older files move to a *list*, which is stored twice and keeps manifests small.
+
+Leaders also sweep away the objects that their manifest does not list, but never those of a later epoch.

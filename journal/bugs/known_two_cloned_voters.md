@@ -2,7 +2,7 @@ Still open. [A later record](../forced-recovery-asks.md#two-cases-that-cannot-be
 
 # Open: two cloned voters make two quorums
 
-Admitted in the manual, and shown on real processes by an independent test. The loss is now noticed, but not prevented, so [its script](../../testing/known-bugs/scripts/known_two_cloned_voters.py) still shows it.
+Admitted in the manual, and shown on real processes by an independent test. The loss is now noticed, but not prevented, so [its script](../../testing/known-bugs/scripts/limits/known_two_cloned_voters.py) still shows it.
 
 **How it shows.** A site with two voters, a storage node and a gateway is cut off, from the store too. Both voters are started elsewhere from copies of their disks. Both sides give 204.
 

@@ -1,6 +1,6 @@
 # Open: `large_failover_waits_for_flushes`
 
-Found by an independent test. No fix has been tried. [Its script](../../testing/known-bugs/scripts/large_failover_waits_for_flushes.py) shows it, and the finder's note follows.
+Found by an independent test. No fix has been tried. [Its script](../../testing/known-bugs/scripts/fixed/large_failover_waits_for_flushes.py) shows it, and the finder's note follows.
 
 - Kind: left open by a90baf2a. Promises: P8, B3.
 - Trigger: on a slow store, two of three storage nodes die, each with a buffer half full of calm regions. No flood is needed.

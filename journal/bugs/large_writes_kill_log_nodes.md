@@ -4,7 +4,7 @@
 
 **Cause.** The limits were checked without the entry in hand, and counted it once. A node could lead 192 MiB and follow twice as much, and copied each entry several times, into arrays that doubled.
 
-**Fix** (dc91e5b1). Each allocation whose size input decides is bounded by a share of the heap, a sixteenth, or no longer made. [The manual](../../docs/log.md#large-entries) has the bounds.
+**Fix** (dc91e5b1). Each allocation whose size input decides is bounded by a share of the heap, a sixteenth, or no longer made. [The manual](../large-entries.md#the-rules-in-090) has the bounds.
 
 | Allocation | Was | Is |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Open: `refused_manifests_stop_shuffled_writes`
 
-Found by an independent test. [A quota in the log](../quota-in-the-log.md) was tried, and lost. [Its script](../../testing/known-bugs/scripts/refused_manifests_stop_shuffled_writes.py) shows it, and the finder's note follows.
+Found by an independent test. [A quota in the log](../quota-in-the-log.md) was tried, and lost. [Its script](../../testing/known-bugs/scripts/fixed/refused_manifests_stop_shuffled_writes.py) shows it, and the finder's note follows.
 
 - Kind: P8, left open by a90baf2a.
 - Trigger: the store refuses one region's manifests and takes its files, and a light sender grows the region until it closes.
