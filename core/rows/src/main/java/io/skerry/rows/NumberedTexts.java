@@ -220,9 +220,10 @@ public final class NumberedTexts {
     return 0;
   }
 
-  /** The same for a text that it has for sure. Only texts whose hashes collide are compared. */
-  public int findPresent(Slice text) {
-    int hash = hasher.shortHash(text);
+  /**
+   * For any thread: the number of the only text with a hash, or -1 if there are none or several.
+   */
+  public int onlyWith(int hash) {
     int known = count;
     int[] all = slots;
     int found = ABSENT;
@@ -230,7 +231,7 @@ public final class NumberedTexts {
       int number = (slot & NUMBER_MASK) - 1;
       if (hasByteOf(slot, hash) && number < known && hashOf(number) == hash) {
         if (found != ABSENT) {
-          return find(hash, text);
+          return ABSENT;
         }
         found = number;
       }

@@ -81,6 +81,16 @@ public final class ValueReader {
     return present;
   }
 
+  /** Moves the offsets of some rows past their next values. */
+  public void skipColumn(byte[] source, int[] offsets, int count) {
+    array = source;
+    for (int row = 0; row < count; row++) {
+      int at = offsets[row];
+      int length = LENGTHS[source[at] & 0xFF];
+      offsets[row] = length == 0 ? skipString(at) : at + length;
+    }
+  }
+
   private int skipString(int at) {
     position = at;
     next();

@@ -1,6 +1,8 @@
 package io.skerry.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.ByteWriter;
@@ -51,13 +53,17 @@ class NumberedTextsTest {
   }
 
   @Test
-  void presentTextsAreFoundThoughTheirHashesCollide() {
+  void aHashFindsItsTextUnlessAnotherHasItToo() {
     List<Slice> keys =
         IntStream.range(0, 300_000).mapToObj(n -> Keys.encode(Map.of("k", "v" + n))).toList();
     keys.forEach(table::intern);
-    assertThat(keys.stream().mapToInt(table::hashOf).distinct().count()).isLessThan(keys.size());
-    assertThat(keys.stream().mapToInt(table::findPresent).toArray())
-        .isEqualTo(IntStream.range(0, keys.size()).toArray());
+    Map<Integer, Long> sharing = keys.stream().collect(groupingBy(table::hashOf, counting()));
+    assertThat(sharing.size()).isLessThan(keys.size());
+    assertThat(keys.stream().mapToInt(key -> table.onlyWith(table.hashOf(key))).toArray())
+        .isEqualTo(
+            IntStream.range(0, keys.size())
+                .map(number -> sharing.get(table.hashOf(number)) == 1 ? number : -1)
+                .toArray());
   }
 
   @Test

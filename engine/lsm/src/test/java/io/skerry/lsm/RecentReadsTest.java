@@ -93,7 +93,7 @@ final class RecentReadsTest {
     }
   }
 
-  private record Moment(SeriesSnapshot view, Model model, long millis) {}
+  private record Moment(SeriesSnapshot view, Model model, long ticks) {}
 
   private final Fixtures fixtures = new Fixtures();
   private FileStore store = fixtures.start(LsmSettings.defaults());
@@ -101,6 +101,7 @@ final class RecentReadsTest {
   private final List<BufferSnapshot> frozen = new ArrayList<>();
   private SeriesTable table = new SeriesTable(1, new Digests(0));
   private WriteBuffer live = new WriteBuffer(table, 0, new Spellings());
+  private long tickNanos = MILLI;
   private int reads;
   private int wideReads;
 
@@ -119,6 +120,8 @@ final class RecentReadsTest {
     }
     // Each of these sends some reads the ordinary way.
     boolean isAwkward = seed % 3 == 0;
+    // A file's decoded end reaches back for some seconds.
+    tickNanos = seed / 2 % 2 == 0 ? MILLI : 100 * MILLI;
     Model model = new Model();
     List<Moment> moments = new ArrayList<>();
     for (int step = 1; step <= 40; step++) {
@@ -151,6 +154,8 @@ final class RecentReadsTest {
     if (seed % 2 == 1) {
       store = fixtures.start(LsmSettings.defaults().withMemoryCacheBytes(128 << 10));
     }
+    // A file's decoded end reaches back for some seconds.
+    tickNanos = seed / 2 % 2 == 0 ? MILLI : 100 * MILLI;
     Model model = new Model();
     List<Moment> moments = new ArrayList<>();
     for (int step = 1; step <= 24; step++) {
@@ -168,7 +173,7 @@ final class RecentReadsTest {
     assertThat(wideReads).isGreaterThanOrEqualTo(reads / 3);
   }
 
-  private static Slice round(Random random, int step, Model model) {
+  private Slice round(Random random, int step, Model model) {
     var batch = new BatchBuilder();
     List<Integer> devices = new ArrayList<>(IntStream.range(0, 200 + 2 * step).boxed().toList());
     Collections.shuffle(devices, random);
@@ -177,7 +182,7 @@ final class RecentReadsTest {
       int backlog = random.nextInt(300) == 0 ? 600 : 0;
       boolean isSilent = step > 1 && random.nextInt(silentOneIn) == 0;
       for (int row = isSilent ? 1 : 0; row <= backlog; row++) {
-        long nanos = MILLI * (100L * step - (row == 0 ? 0 : random.nextInt(1000)));
+        long nanos = tickNanos * (100L * step - (row == 0 ? 0 : random.nextInt(1000)));
         Object[] values = METRICS.stream().map(_ -> rareValue(random)).toArray();
         put(batch, model, labels(device), METRICS, nanos, values);
       }
@@ -208,8 +213,7 @@ final class RecentReadsTest {
     }
   }
 
-  private static Slice batch(
-      Random random, int devices, long millis, boolean awkward, Model model) {
+  private Slice batch(Random random, int devices, long ticks, boolean awkward, Model model) {
     var batch = new BatchBuilder();
     for (int rows = random.nextInt(1, 300); rows > 0; rows--) {
       // The highest devices are seldom heard from.
@@ -217,7 +221,7 @@ final class RecentReadsTest {
       int kind = awkward && random.nextInt(1500) == 0 ? random.nextInt(2) : device % 2;
       List<String> metrics = kind == 0 ? METRICS : List.of(pick(random, METRICS));
       int lag = pick(random, List.of(100, 100, 100, 100, 1000, 100_000));
-      long nanos = MILLI * (millis - random.nextInt(lag) / 5 * 5L + (device == 4 ? 300 : 0));
+      long nanos = tickNanos * (ticks - random.nextInt(lag) / 5 * 5L + (device == 4 ? 300 : 0));
       nanos += device == 5 ? random.nextInt(2) : 0;
       Object[] values = metrics.stream().map(_ -> value(random, awkward)).toArray();
       put(batch, model, labels(device), metrics, nanos, values);
@@ -255,8 +259,8 @@ final class RecentReadsTest {
     random
         .ints(random.nextInt(3), 0, MATCHERS.size())
         .forEach(at -> matchers.add(MATCHERS.get(at)));
-    long max = MILLI * (moment.millis - random.nextInt(pick(random, List.of(1, 200, 1500))));
-    long min = max - 5 * MILLI * random.nextInt(pick(random, List.of(20, 400)));
+    long max = tickNanos * (moment.ticks - random.nextInt(pick(random, List.of(1, 200, 1500))));
+    long min = max - 5 * tickNanos * random.nextInt(pick(random, List.of(20, 400)));
     var range = new Selection(matchers, min, max, Selection.Need.ALL_POINTS);
     var expected = moment.model.expected(range);
 
@@ -508,22 +512,81 @@ final class RecentReadsTest {
     // The remnants have only the first of these.
     Selection two = range.and(List.of(new Matcher(Matcher.Type.REGEX, "device", "d55|d4000")));
     assertThat(Model.read(view(), two, new PromQl())).isEqualTo(model.expected(two));
+    assertThat(fixtures.metrics.value("skerry_storage_wide_scans_total", "outcome", "served"))
+        .isEqualTo(7);
   }
 
   @Test
-  void aKeyOfAnotherTablesFileIsNotTakenForOneWithItsHash() throws IOException {
-    // A table takes a text that it is sure to have for any with the same hash.
+  void theEndOfAFileIsDecodedOnceForTheRulesThatFollowItsFlush() throws IOException {
+    long second = 1000 * MILLI;
+    Model model = new Model();
+    for (int round = 1; round <= 10; round++) {
+      for (int device = 0; device < 100; device++) {
+        write(model, labels(device), 8 * round * second + MILLI * device);
+      }
+    }
+    flush();
+    write(model, labels(0), 81 * second);
+
+    List<Double> held = new ArrayList<>();
+    for (long end : new long[] {82, 75, 100, 115, 200}) {
+      Selection range = ALL.between(end > 140 ? 0 : (end - 60) * second, end * second);
+      checkFloats(view(), range);
+      assertShows(model, view(), range);
+      held.add(fixtures.metrics.value("skerry_file_cache_bytes", "cache", "memory"));
+    }
+    assertThat(held.subList(0, 4)).containsOnly(held.getFirst());
+    assertThat(held.getLast())
+        .as("once no rule reads it")
+        .isLessThan(held.getFirst() - 100 * 8 * 12);
+  }
+
+  @Test
+  void aFewSeriesAreFoundByTheOutlineOfAFileWithManyKeys() throws IOException {
+    var others = new BatchBuilder();
+    for (int device = 0; device < 70_000; device++) {
+      others.point("b", labels(device), 1, 1L);
+    }
+    live.append(others.build());
+    Model model = new Model();
+    for (int round = 1; round <= 2; round++) {
+      for (int device = 0; device < 70_000; device += 100) {
+        write(model, labels(device), round);
+      }
+      if (round == 1) {
+        flush();
+      }
+    }
+    Model.read(view(), ALL.withNeed(Selection.Need.LATEST_NUMBER), new PromQl());
+    // A reader that is far ahead frees the file's list.
+    Model.read(
+        view(),
+        ALL.between(0, 60_000 * MILLI).withNeed(Selection.Need.LATEST_NUMBER),
+        new PromQl());
+
+    assertShows(
+        model, view(), ALL.and(List.of(new Matcher(Matcher.Type.REGEX, "device", "d100|d9900"))));
+    assertThat(fixtures.metrics.value("skerry_storage_wide_scans_total", "outcome", "served"))
+        .isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFilesKeyIsNotTakenForOneWithItsHash(boolean tableStartsAgain) throws IOException {
+    // A table takes a text that it is sure to have for the only one with the same hash.
     var texts = new NumberedTexts(new Digests(0));
     int device = 0;
     int twin;
-    while ((twin = texts.findPresent(Keys.encode(labels(device)))) < 0) {
+    while ((twin = texts.onlyWith(texts.hashOf(Keys.encode(labels(device))))) < 0) {
       texts.intern(Keys.encode(labels(device++)));
     }
     Model model = new Model();
     write(model, labels(device), 1);
     flush();
-    table = new SeriesTable(2, new Digests(0));
-    live = new WriteBuffer(table, 0, new Spellings());
+    if (tableStartsAgain) {
+      table = new SeriesTable(2, new Digests(0));
+      live = new WriteBuffer(table, 0, new Spellings());
+    }
     write(model, labels(twin), 2);
 
     assertShows(model, view(), ALL);

@@ -2,6 +2,8 @@ package io.skerry.lsm.buffer;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.scan.FloatRuns;
+import io.skerry.lsm.scan.LatestValues;
 import io.skerry.lsm.scan.MetricPart;
 import io.skerry.lsm.scan.PartOutline;
 import io.skerry.lsm.scan.RecentFloats;
@@ -15,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** One field of all of a {@link StreamGroup}'s streams. An entry is a slot. */
 final class GroupPart implements MetricPart {
   private static final int OBJECT_BYTES = 512;
-
-  private static final int USUAL_VALUE_BYTES = 6;
 
   /** For up to this fraction of the slots, rows are not made ready for all. */
   private static final int FEW_DIVISOR = 4;
@@ -37,12 +37,13 @@ final class GroupPart implements MetricPart {
   private final RowTail tail;
   private final int tailCount;
   private final RowBlock[] blocks;
+  private final TailReader reader;
 
   /** By slot, or null for most. */
   private boolean @Nullable [] wanted;
 
   /** Each is made for the first read that needs it. */
-  private @Nullable TailFloats tailFloats;
+  private @Nullable FloatRuns tailFloats;
 
   private @Nullable GroupScan asStored;
 
@@ -54,6 +55,7 @@ final class GroupPart implements MetricPart {
   static @Nullable List<PartOutline> allOf(
       BufferContents contents, Slice metric, Selection range, ScanGuard guard) {
     List<PartOutline> parts = new ArrayList<>();
+    var reader = new TailReader();
     long bytes = 0;
     boolean isLatest = range.need() == Selection.Need.LATEST_NUMBER;
     for (int number = 0; number < contents.groupCount; number++) {
@@ -61,9 +63,9 @@ final class GroupPart implements MetricPart {
       if (field == Schemas.SEVERAL_FIELDS) {
         return null;
       } else if (field != Schemas.NO_FIELD) {
-        var part = new GroupPart(contents, contents.groups[number], field, range, guard);
+        var part = new GroupPart(contents, contents.groups[number], field, range, reader, guard);
         parts.add(part);
-        bytes += OBJECT_BYTES + (isLatest ? 0 : (long) TailFloats.BYTES_PER_ROW * part.tailCount);
+        bytes += OBJECT_BYTES + (isLatest ? 0 : (long) FloatRuns.BYTES_PER_POINT * part.tailCount);
         if (bytes > 3L * guard.batchBytes()) {
           return null;
         }
@@ -74,8 +76,14 @@ final class GroupPart implements MetricPart {
   }
 
   private GroupPart(
-      BufferContents contents, StreamGroup group, int field, Selection range, ScanGuard guard) {
+      BufferContents contents,
+      StreamGroup group,
+      int field,
+      Selection range,
+      TailReader reader,
+      ScanGuard guard) {
     this.group = group;
+    this.reader = reader;
     this.field = field;
     this.guard = guard;
     lastOrder = contents.rowCount;
@@ -106,44 +114,51 @@ final class GroupPart implements MetricPart {
   }
 
   @Override
-  public void readLatest(int[] slots, int listed, Column into) {
-    long[] nanos = new long[count];
-    int[] offsets = new int[count];
-    tail.findLatest(tailCount, minNanos, maxNanos, nanos, offsets);
-    var older = new GroupScan(blocks, lastOrder, guard);
-    long olderNanos = older.maxNanos();
-    int first = into.extend(listed);
-    long[] times = into.times();
-    byte[] values = tail.values;
-    touch(values, offsets, slots, listed);
-    for (int at = 0; at < listed; at++) {
-      int slot = slots[at];
-      boolean inTail = offsets[slot] >= 0;
-      long found =
-          inTail && nanos[slot] >= olderNanos
-              ? GroupScan.NO_ROW
-              : older.latest(slot, inTail ? nanos[slot] + 1 : minNanos, maxNanos);
-      if (found != GroupScan.NO_ROW) {
-        times[first + at] = older.nanosOf(found);
-        older.partOf(found).readValue((int) found, field, into, first + at);
-      } else if (inTail) {
-        times[first + at] = nanos[slot];
-        into.setValue(first + at, values, offsets[slot], field);
-      } else {
-        times[first + at] = NO_POINT;
+  public void readLatest(int[] slots, int listed, LatestValues into) {
+    reader.findLatest(tail, tailCount, count, minNanos, maxNanos);
+    if (blocks.length > 0) {
+      readLatestOfBlocks(slots, listed, into);
+    }
+    int[] latestRows = reader.latestRows;
+    int[] rows = reader.rows;
+    for (int at = 0; at < listed; ) {
+      int found = 0;
+      for (int end = Math.min(listed, at + TailReader.ROWS); at < end; at++) {
+        rows[found] = latestRows[slots[at]];
+        found += ~rows[found] >>> 31;
       }
+      reader.read(tail, field, found);
+      offerRead(found, into);
     }
   }
 
-  /** Lets the cache misses of the rows' values overlap. */
-  private void touch(byte[] values, int[] offsets, int[] slots, int listed) {
-    int sum = 0;
-    int reach = USUAL_VALUE_BYTES * field;
-    for (int at = 0; at < listed; at++) {
-      int offset = offsets[slots[at]];
-      sum += values[Math.max(0, offset)] + values[Math.min(values.length - 1, offset + reach + 1)];
+  private void offerRead(int found, LatestValues into) {
+    for (int at = 0; at < found; at++) {
+      int row = reader.rows[at];
+      into.offer(keys[tail.slot(row)], tail.nanos(row), reader.tags[at], reader.numbers[at]);
     }
-    touched = sum;
+  }
+
+  /** Offers the points that are later than the tail's, whose rows it then forgets. */
+  private void readLatestOfBlocks(int[] slots, int listed, LatestValues into) {
+    var older = new GroupScan(blocks, lastOrder, guard);
+    long olderNanos = older.maxNanos();
+    var one = new Column(false);
+    one.extend(1);
+    for (int at = 0; at < listed; at++) {
+      int slot = slots[at];
+      long nanos = reader.latestNanos[slot];
+      boolean inTail = reader.latestRows[slot] >= 0;
+      long found =
+          inTail && nanos >= olderNanos
+              ? GroupScan.NO_ROW
+              : older.latest(slot, inTail ? nanos + 1 : minNanos, maxNanos);
+      if (found != GroupScan.NO_ROW) {
+        reader.latestRows[slot] = -1;
+        older.partOf(found).readValue((int) found, field, one, 0);
+        into.offer(keys[slot], older.nanosOf(found), one.tags()[0], one.numbers()[0]);
+      }
+    }
   }
 
   @Override
@@ -166,11 +181,11 @@ final class GroupPart implements MetricPart {
     }
   }
 
-  private TailFloats prepareFloats() {
+  private FloatRuns prepareFloats() {
     for (RowBlock block : blocks) {
       touched += wanted == null && block.maxNanos() >= neededNanos ? block.touchAll(field) : 0;
     }
-    tailFloats = new TailFloats(tail, tailCount, count, wanted, field, minNanos, maxNanos);
+    tailFloats = reader.floats(tail, tailCount, count, wanted, field, minNanos, maxNanos);
     return tailFloats;
   }
 

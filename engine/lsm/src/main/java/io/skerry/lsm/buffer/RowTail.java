@@ -131,18 +131,18 @@ final class RowTail {
   }
 
   /**
-   * Finds among the first rows each slot's last write to its latest time in an inclusive range. The
-   * offset of its values is negative if it has none.
+   * Finds among the first rows each slot's last write to its latest time in an inclusive range. Its
+   * row is negative if it has none.
    */
-  void findLatest(int rows, long fromNanos, long toNanos, long[] nanos, int[] offsets) {
-    Arrays.fill(nanos, fromNanos);
-    Arrays.fill(offsets, -1);
-    for (int at = 0; at < 2 * rows; at += 2) {
-      long time = heads[at];
-      int place = (int) heads[at + 1];
-      if (time <= toNanos && time >= nanos[place & SLOT_MASK]) {
-        nanos[place & SLOT_MASK] = time;
-        offsets[place & SLOT_MASK] = place >>> SLOT_BITS;
+  void findLatest(int rowCount, int slots, long fromNanos, long toNanos, long[] nanos, int[] rows) {
+    Arrays.fill(nanos, 0, slots, fromNanos);
+    Arrays.fill(rows, 0, slots, -1);
+    for (int row = 0; row < rowCount; row++) {
+      long time = nanos(row);
+      int slot = slot(row);
+      if (time <= toNanos && time >= nanos[slot]) {
+        nanos[slot] = time;
+        rows[slot] = row;
       }
     }
   }

@@ -99,6 +99,11 @@ public final class MemoryCache {
     return capacityBytes;
   }
 
+  /** Whether some values could come that would push out only those of low worth. */
+  public synchronized boolean hasRoomToSpare() {
+    return others.bytes <= capacityBytes - capacityBytes / LOW_SHARE_DIVISOR * 3 / 2;
+  }
+
   /** Caches a value, unless it alone is too large. {@code onDrop} runs when a cached value goes. */
   public synchronized <T> Slot<T> add(T value, long bytes, Worth worth, Runnable onDrop) {
     Slot<T> slot = new Slot<>(value, bytes + SLOT_BYTES, worth, onDrop);

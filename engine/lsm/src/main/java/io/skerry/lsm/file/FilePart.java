@@ -2,6 +2,7 @@ package io.skerry.lsm.file;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.scan.LatestValues;
 import io.skerry.lsm.scan.MetricPart;
 import io.skerry.lsm.scan.RecentFloats;
 import io.skerry.series.ScanGuard;
@@ -15,33 +16,37 @@ final class FilePart implements MetricPart {
   private static final int CHUNKS_BEFORE_RUN = 64;
 
   private final MetricSeries series;
+  private final @Nullable LastPoints lastPoints;
   private final Slice metric;
   private final long minNanos;
   private final long maxNanos;
+  private final long instantNanos;
   private final Supplier<FileScan.Opened> opener;
   private final ScanGuard guard;
 
   /** They may be let go at any time, as those of a {@link FileScan}. */
   private volatile @Nullable Readers readers;
 
-  /** Made for the first read of floats. */
-  private @Nullable Column decoded;
+  private final Column decoded = new Column(false);
 
   private int chunksRead;
 
   FilePart(
       MetricSeries series,
+      @Nullable LastPoints lastPoints,
       Slice metric,
       Selection range,
       Supplier<FileScan.Opened> opener,
       ScanGuard guard) {
     this.series = series;
+    this.lastPoints = lastPoints;
     this.metric = metric;
     minNanos = range.minNanos();
     maxNanos = range.maxNanos();
+    instantNanos = Math.min(range.firstInstantNanos(), maxNanos);
     this.opener = opener;
     this.guard = guard;
-    guard.reserve(series.heapBytes());
+    guard.reserve(series.heapBytes() + (lastPoints == null ? 0 : lastPoints.heapBytes()));
   }
 
   @Override
@@ -60,77 +65,102 @@ final class FilePart implements MetricPart {
   }
 
   @Override
-  public void readLatest(int[] entries, int count, Column into) {
+  public void readLatest(int[] entries, int count, LatestValues into) {
     for (int at = 0; at < count; at++) {
-      readLatest(entries[at], into);
+      int entry = entries[at];
+      long lastNanos = series.lastNanos[entry];
+      byte tag = series.lastTag(entry);
+      if (lastNanos < minNanos) {
+        continue;
+      } else if (lastNanos <= maxNanos && tag >= 0) {
+        into.offer(series.keys[entry], lastNanos, tag, series.lastNumber(entry));
+      } else {
+        int last = decodeLatest(entry);
+        if (last >= 0) {
+          into.offer(
+              series.keys[entry],
+              decoded.times()[last],
+              decoded.tags()[last],
+              decoded.numbers()[last]);
+        }
+      }
     }
   }
 
-  private void readLatest(int entry, Column into) {
-    int index = into.extend(1);
+  /** Returns where its latest point in the range is among the decoded, or a negative number. */
+  private int decodeLatest(int entry) {
     long lastNanos = series.lastNanos[entry];
-    if (lastNanos < minNanos) {
-      into.times()[index] = NO_POINT;
-    } else if (lastNanos > maxNanos || !series.tryReadLast(entry, into, index)) {
-      decodeLatest(entry, into, index);
-    }
-  }
-
-  /** The points before it pass through the column's end. */
-  private void decodeLatest(int entry, Column into, int index) {
+    decoded.clear();
     long fromNanos = series.chunks[entry] < 0 ? floorNanos(entry, maxNanos) : minNanos;
-    read(entry, Math.max(minNanos, fromNanos), into);
-    int last = into.size() - 1;
-    into.times()[index] = last == index ? NO_POINT : into.times()[last];
-    into.tags()[index] = into.tags()[last];
-    into.numbers()[index] = into.numbers()[last];
-    into.truncate(index + 1);
-    if (into.times()[index] == series.lastNanos[entry]) {
-      series.rememberLast(entry, into.tags()[index], into.numbers()[index]);
+    read(entry, Math.max(minNanos, fromNanos), decoded);
+    int last = decoded.size() - 1;
+    if (last >= 0 && decoded.times()[last] == lastNanos) {
+      series.rememberLast(entry, decoded.tags()[last], decoded.numbers()[last]);
     }
+    return last;
   }
 
   @Override
   public void readBack(int entry, RecentFloats into) {
-    long lastNanos = series.lastNanos[entry];
-    if (lastNanos < into.fromNanos()) {
-      return;
+    if (lastPoints == null || !lastPoints.tryReadBack(entry, maxNanos, into)) {
+      decodeBack(entry, into);
     }
-    Column column = decoded == null ? new Column(false) : decoded;
-    decoded = column;
-    column.clear();
-    long instantNanos = Math.min(into.instantNanos(), maxNanos);
-    if (lastNanos <= instantNanos) {
-      readLatest(entry, column);
-    } else {
-      boolean maySkip = series.chunks[entry] < 0 && instantNanos > into.fromNanos();
-      long floorNanos = maySkip ? floorNanos(entry, instantNanos) : NO_POINT;
-      read(entry, Math.max(floorNanos, into.fromNanos()), column);
-    }
-    int cell = into.makeRoom(column.size());
+  }
+
+  private void decodeBack(int entry, RecentFloats into) {
+    int first = decodeNeeded(entry, into.fromNanos());
+    int cell = into.makeRoom(decoded.size() - first);
     long[] times = into.nanos();
     double[] values = into.values();
-    long[] stored = column.times();
-    for (int index = column.size() - 1; index >= 0; index--) {
-      times[--cell] = stored[index];
-      values[cell] = column.floatAt(index);
-      if (stored[index] <= instantNanos) {
-        break;
-      }
+    for (int index = decoded.size() - 1; index >= first; index--) {
+      times[--cell] = decoded.times()[index];
+      values[cell] = decoded.floatAt(index);
     }
     into.take(cell, false);
   }
 
+  /** As {@link #decodeNeeded} has left it. */
+  Column decoded() {
+    return decoded;
+  }
+
+  /** Decodes an entry's points from a time on, and returns the first that the reader needs. */
+  int decodeNeeded(int entry, long fromNanos) {
+    long lastNanos = series.lastNanos[entry];
+    decoded.clear();
+    if (lastNanos < fromNanos) {
+      return 0;
+    } else if (lastNanos > instantNanos) {
+      boolean maySkip = series.chunks[entry] < 0 && instantNanos > fromNanos;
+      long floorNanos = maySkip ? floorNanos(entry, instantNanos) : NO_POINT;
+      read(entry, Math.max(floorNanos, fromNanos), decoded);
+      int first = 0;
+      while (first + 1 < decoded.size() && decoded.times()[first + 1] <= instantNanos) {
+        first++;
+      }
+      return first;
+    }
+    byte tag = series.lastTag(entry);
+    if (tag < 0) {
+      return decodeLatest(entry);
+    }
+    decoded.extend(1);
+    decoded.times()[0] = lastNanos;
+    decoded.tags()[0] = tag;
+    decoded.numbers()[0] = series.lastNumber(entry);
+    return 0;
+  }
+
   /** A time up to an instant at which an entry of several chunks has a point, or none. */
-  private long floorNanos(int entry, long instantNanos) {
+  private long floorNanos(int entry, long upToNanos) {
     long chunk = series.chunks[entry];
-    if (series.lastNanos[entry] <= instantNanos) {
+    if (series.lastNanos[entry] <= upToNanos) {
       return series.lastNanos[entry];
     }
     long floorNanos = NO_POINT;
     int key = (int) ~chunk;
     ChunkCursor cursor = readers().seek(key, minNanos);
-    for (; FileScan.isAt(cursor, key, instantNanos); cursor.nextUpTo(key)) {
+    for (; FileScan.isAt(cursor, key, upToNanos); cursor.nextUpTo(key)) {
       floorNanos = cursor.times().minNanos();
     }
     return floorNanos;

@@ -84,6 +84,12 @@ final class KeyIndex {
     return keys;
   }
 
+  /** Only its bytes, for a reader that does not walk its labels. */
+  Slice uncheckedKey(int key) {
+    keys.moveTo(key);
+    return new Slice(keys.bytes(), 0, keys.length());
+  }
+
   /**
    * The keys that all label matchers accept, ascending, or null for all the file's keys. The
    * candidates come from the narrowest matcher that lists its values, or from the selected metrics,

@@ -1,6 +1,5 @@
 package io.skerry.lsm.file;
 
-import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.cache.MemoryCache.Slot;
@@ -32,10 +31,13 @@ public final class MetricLists {
 
   private final MemoryCache memory;
   private final Map<Slice, Slot<MetricOutline>> outlines = new ConcurrentHashMap<>();
-  private final Map<Slice, Slot<MetricSeries>> wholes = new ConcurrentHashMap<>();
+  private final WhileRead<MetricSeries> wholes;
+  private final WhileRead<LastPoints> ends;
 
   public MetricLists(MemoryCache memory) {
     this.memory = memory;
+    wholes = new WhileRead<>(memory);
+    ends = new WhileRead<>(memory);
   }
 
   /** See {@link io.skerry.lsm.scan.Source#partsOf}. */
@@ -45,6 +47,10 @@ public final class MetricLists {
       KeyChoice keys,
       Supplier<FileScan.Opened> opener,
       ScanGuard guard) {
+    if (!keys.isNarrow()) {
+      wholes.releaseUnusedAt(range.maxNanos());
+      ends.releaseUnusedAt(range.maxNanos());
+    }
     KeyTable table = keys.table();
     Slot<MetricOutline> slot = outlines.get(metric);
     MetricOutline outline = slot == null ? null : slot.get();
@@ -54,10 +60,10 @@ public final class MetricLists {
         // A scan of a few keys would not repay the list.
         return null;
       }
-      FileScan.Opened file = opener.get();
-      all = MetricSeries.read(file, metric, table, guard);
+      MetricSeries.Listing listing = MetricSeries.read(opener.get(), metric, table, guard);
+      all = listing.all();
       guard.reserve(all.heapBytes());
-      outline = keep(metric, MetricOutline.of(all, table, file.index().keyCount()));
+      outline = keep(metric, listing.outline());
     }
     return !outline.isListedIn(table)
         ? null
@@ -68,7 +74,8 @@ public final class MetricLists {
 
   public void releaseAll() {
     outlines.values().forEach(memory::release);
-    wholes.values().forEach(memory::release);
+    wholes.releaseAll();
+    ends.releaseAll();
   }
 
   private MetricOutline keep(Slice metric, MetricOutline outline) {
@@ -117,23 +124,47 @@ public final class MetricLists {
     }
 
     @Override
+    public void addKeysTo(long[] set, long[] unwanted) {
+      outline.addKeysTo(set, unwanted);
+    }
+
+    @Override
     public long maxNanos() {
       return outline.maxNanos();
     }
 
     @Override
-    public @Nullable MetricPart forOpenKeys(long[] closed, boolean isWide) {
-      MetricSeries series = isWide ? forWideScan(closed) : ifCached(closed);
-      return series == null ? null : new FilePart(series, metric, range, opener, guard);
+    public MetricPart forOpenKeys(long[] closed, boolean isWide) {
+      MetricSeries series = isWide ? forWideScan(closed) : forFewKeys(closed);
+      return new FilePart(series, lastPointsOf(series, isWide), metric, range, opener, guard);
+    }
+
+    /**
+     * A wide scan that has the whole list makes them, unless the cache is short of room for lists.
+     */
+    private @Nullable LastPoints lastPointsOf(MetricSeries series, boolean isWide) {
+      if (series.count < outline.count() || !LastPoints.suits(range, series)) {
+        return null;
+      }
+      LastPoints points = isWide ? ends.use(metric, range.maxNanos()) : ends.peek(metric);
+      if (points != null && points.serves(series, range)) {
+        return points;
+      } else if (!isWide || !memory.hasRoomToSpare()) {
+        return null;
+      }
+      var part = new FilePart(series, null, metric, LastPoints.rangeFor(range), opener, guard);
+      points = LastPoints.read(part, series, range, guard);
+      ends.put(metric, points, points.heapBytes(), Worth.MIDDLE, range.maxNanos());
+      return points;
     }
 
     /** It leaves the cache as it is, or small reads would keep every list there. */
-    private @Nullable MetricSeries ifCached(long[] closed) {
+    private MetricSeries forFewKeys(long[] closed) {
       if (outline.remnant().countOpen(closed) == outline.countOpen(closed)) {
         return outline.remnant();
       }
-      Slot<MetricSeries> slot = wholes.get(metric);
-      return ofTable(slot == null ? null : slot.peek());
+      MetricSeries all = ofTable(wholes.peek(metric));
+      return all != null ? all : readOpen(closed);
     }
 
     private MetricSeries forWideScan(long[] closed) {
@@ -147,12 +178,12 @@ public final class MetricLists {
         return shrinks ? keepRemnant(remnant.only(key -> isOpen(closed, key))) : remnant;
       }
       boolean isFew = open <= outline.count() / FEW_DIVISOR;
-      Slot<MetricSeries> slot = wholes.get(metric);
-      MetricSeries cached = ofTable(slot == null ? null : slot.get());
-      MetricSeries all = cached != null ? cached : fresh != null ? fresh : listAgain();
+      MetricSeries cached = ofTable(wholes.use(metric, range.maxNanos()));
+      MetricSeries all =
+          cached != null ? cached : fresh != null ? fresh : readOpen(new long[closed.length]);
       if (cached == null) {
         Worth worth = isFew && fresh != null ? Worth.LOW : Worth.MIDDLE;
-        memory.addTo(wholes, metric, all, all.heapBytes() + metric.length(), worth);
+        wholes.put(metric, all, all.heapBytes(), worth, range.maxNanos());
       }
       if (isFew) {
         int[] earlier = remnant.count <= outline.count() / FEW_DIVISOR ? remnant.keys : new int[0];
@@ -174,10 +205,8 @@ public final class MetricLists {
       return series != null && series.isOf(table) ? series : null;
     }
 
-    private MetricSeries listAgain() {
-      MetricSeries all = MetricSeries.read(opener.get(), metric, table, guard);
-      Invariant.check(all.count == outline.count(), "a table that has listed a file does so again");
-      return all;
+    private MetricSeries readOpen(long[] closed) {
+      return MetricSeries.readOpen(opener.get(), metric, outline, closed, guard);
     }
   }
 

@@ -1,8 +1,9 @@
 package io.skerry.lsm.file;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
-import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.scan.KeyTable;
+import io.skerry.lsm.scan.RankedSet;
 import io.skerry.series.ScanGuard;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -19,14 +20,12 @@ final class MetricSeries {
   private static final int HEAP_PER_SERIES = Integer.BYTES + 3 * Long.BYTES + 1;
   private static final int OBJECT_BYTES = 256;
   private static final int COUNT_MAX = 1 << 15;
-  static final int UNLISTED = -1;
 
   private final Object table;
 
-  /** Or {@link #UNLISTED}, if there are too many or the table lacks a key. */
   final int count;
 
-  /** The table's numbers, in the file's order. */
+  /** The table's numbers. They ascend, as a wide scan's places do. */
   final int[] keys;
 
   /** A series' only chunk, as its {@link FileScan#handle}. If it has more, its key, inverted. */
@@ -39,45 +38,98 @@ final class MetricSeries {
   /** One more than each last value's tag, or zero until a scan has read it. */
   private final byte[] lastTags;
 
-  private MetricSeries(Object table, int count, int[] keys, long[] chunks, long[] lastNanos) {
+  /** A first reading of a file's metric. */
+  record Listing(MetricOutline outline, MetricSeries all) {}
+
+  private MetricSeries(Object table, int[] keys, long[] chunks, long[] lastNanos) {
     this.table = table;
-    this.count = count;
-    int size = Math.max(0, count);
-    this.keys = Arrays.copyOf(keys, size);
-    this.chunks = Arrays.copyOf(chunks, size);
-    this.lastNanos = Arrays.copyOf(lastNanos, size);
-    lastNumbers = new long[size];
-    lastTags = new byte[size];
+    count = keys.length;
+    this.keys = keys;
+    this.chunks = chunks;
+    this.lastNanos = lastNanos;
+    lastNumbers = new long[count];
+    lastTags = new byte[count];
     long latest = Long.MIN_VALUE;
-    for (int entry = 0; entry < size; entry++) {
+    for (int entry = 0; entry < count; entry++) {
       latest = Math.max(latest, lastNanos[entry]);
     }
     maxNanos = latest;
   }
 
+  static MetricSeries none(Object table) {
+    return new MetricSeries(table, new int[0], new long[0], new long[0]);
+  }
+
   /** Blocks. */
-  static MetricSeries read(FileScan.Opened file, Slice metric, KeyTable table, ScanGuard guard) {
+  static Listing read(FileScan.Opened file, Slice metric, KeyTable table, ScanGuard guard) {
     Blocks blocks = blocksOf(file, metric);
     int capacity = (int) Math.min(COUNT_MAX, blocks.keysBound(file.index().keyCount()));
     guard.reserve(2L * HEAP_PER_SERIES * capacity);
     willRead(file, blocks);
-    int[] keys = new int[capacity];
+    int[] fileKeys = new int[capacity];
     long[] chunks = new long[capacity];
     long[] lastNanos = new long[capacity];
     ChunkCursor cursor = new ChunkReader(file.index(), file.pages(), guard).cursor(blocks);
     int count = 0;
     for (cursor.next(); cursor.key() != ChunkCursor.END && count < capacity; count++) {
-      keys[count] = cursor.key();
-      chunks[count] = cursor.keyContinues() ? ~cursor.key() : FileScan.handle(cursor);
+      fileKeys[count] = cursor.key();
+      chunks[count] = chunkAt(cursor);
       lastNanos[count] = cursor.passKey();
     }
+    int[] keys = Arrays.copyOf(fileKeys, count);
     boolean listed =
         cursor.key() == ChunkCursor.END
             && (count == 0
                 || TableNumbers.translate(
                     keys, count, file, new KeyIndex(file.index(), file.pages()), table));
     guard.release(2L * HEAP_PER_SERIES * capacity);
-    return new MetricSeries(table.identity(), listed ? count : UNLISTED, keys, chunks, lastNanos);
+    if (!listed) {
+      return new Listing(MetricOutline.unlisted(table), none(table.identity()));
+    }
+    RankedSet set = RankedSet.of(keys);
+    Invariant.check(set.size() == count, "a file's keys have different numbers in a table");
+    int[] rankedKeys = new int[count];
+    long[] rankedChunks = new long[count];
+    long[] rankedNanos = new long[count];
+    for (int at = 0; at < count; at++) {
+      int entry = set.rankOf(keys[at]);
+      rankedKeys[entry] = fileKeys[at];
+      rankedChunks[entry] = chunks[at];
+      rankedNanos[entry] = lastNanos[at];
+    }
+    var all = new MetricSeries(table.identity(), set.members(), rankedChunks, rankedNanos);
+    return new Listing(MetricOutline.of(all, set, rankedKeys, file.index().keyCount()), all);
+  }
+
+  /** Blocks. Those of an outline's series whose keys a set lacks. */
+  static MetricSeries readOpen(
+      FileScan.Opened file, Slice metric, MetricOutline outline, long[] closed, ScanGuard guard) {
+    int count = outline.countOpen(closed);
+    guard.reserve(2L * HEAP_PER_SERIES * count);
+    Blocks blocks = blocksOf(file, metric);
+    if (count == outline.count()) {
+      willRead(file, blocks);
+    }
+    int[] keys = new int[count];
+    long[] inFile = new long[count];
+    outline.listOpen(closed, keys, inFile);
+    Arrays.sort(inFile);
+    long[] chunks = new long[count];
+    long[] lastNanos = new long[count];
+    ChunkCursor cursor = new ChunkReader(file.index(), file.pages(), guard).cursor(blocks);
+    for (long each : inFile) {
+      int fileKey = (int) (each >>> Integer.SIZE);
+      cursor.seek(fileKey, Long.MIN_VALUE);
+      Invariant.check(cursor.key() == fileKey, "a file has the series of its outline");
+      chunks[(int) each] = chunkAt(cursor);
+      lastNanos[(int) each] = cursor.passKey();
+    }
+    guard.release(2L * HEAP_PER_SERIES * count);
+    return new MetricSeries(outline.table(), keys, chunks, lastNanos);
+  }
+
+  private static long chunkAt(ChunkCursor cursor) {
+    return cursor.keyContinues() ? ~cursor.key() : FileScan.handle(cursor);
   }
 
   /** For a reader of most of a metric's chunks, and so of most runs of times. */
@@ -104,7 +156,7 @@ final class MetricSeries {
       keptChunks[at] = chunks[entries[at]];
       keptNanos[at] = lastNanos[entries[at]];
     }
-    var kept = new MetricSeries(table, size, keptKeys, keptChunks, keptNanos);
+    var kept = new MetricSeries(table, keptKeys, keptChunks, keptNanos);
     for (int at = 0; at < size; at++) {
       byte tag = (byte) TAGS.getAcquire(lastTags, entries[at]);
       kept.lastTags[at] = tag;
@@ -127,6 +179,10 @@ final class MetricSeries {
     return metrics.find(metric) ? metrics.blocks() : Blocks.NONE;
   }
 
+  Object table() {
+    return table;
+  }
+
   boolean isOf(KeyTable other) {
     return table.equals(other.identity());
   }
@@ -135,13 +191,14 @@ final class MetricSeries {
     return OBJECT_BYTES + (long) HEAP_PER_SERIES * keys.length;
   }
 
-  /** Sets a point to a series' last one, if that has been read before. */
-  boolean tryReadLast(int entry, Column into, int index) {
-    byte tag = (byte) TAGS.getAcquire(lastTags, entry);
-    into.times()[index] = lastNanos[entry];
-    into.tags()[index] = (byte) (tag - 1);
-    into.numbers()[index] = tag == 0 ? 0 : lastNumbers[entry];
-    return tag != 0;
+  /** The tag of a series' last value, which is negative until that has been read. */
+  byte lastTag(int entry) {
+    return (byte) ((byte) TAGS.getAcquire(lastTags, entry) - 1);
+  }
+
+  /** For a series that has its {@link #lastTag}. */
+  long lastNumber(int entry) {
+    return lastNumbers[entry];
   }
 
   /** Threads that race write the same. */

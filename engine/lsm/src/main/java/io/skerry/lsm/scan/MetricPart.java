@@ -15,8 +15,8 @@ public interface MetricPart extends PartOutline {
     return this;
   }
 
-  /** Appends to a column each listed entry's latest point, or {@link #NO_POINT}. */
-  void readLatest(int[] entries, int count, Column into);
+  /** Offers the latest point of each listed entry that has one. */
+  void readLatest(int[] entries, int count, LatestValues into);
 
   /** Hears the only entries that the next two will be asked about. */
   default void willRead(int[] entries, int count) {}

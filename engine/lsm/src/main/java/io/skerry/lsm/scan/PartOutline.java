@@ -1,13 +1,22 @@
 package io.skerry.lsm.scan;
 
-import org.jspecify.annotations.Nullable;
-
 /** Which series of one metric a source has, before a reader has said which of them it needs. */
 public interface PartOutline {
   int count();
 
   /** The table's number for each series' key. It may be too long. */
   int[] keys();
+
+  /** Adds to a set of the table's keys those of its own that another set lacks. */
+  default void addKeysTo(long[] set, long[] unwanted) {
+    int[] keys = keys();
+    for (int entry = 0, count = count(); entry < count; entry++) {
+      int key = keys[entry];
+      if ((unwanted[key >>> 6] & 1L << key) == 0) {
+        set[key >>> 6] |= 1L << key;
+      }
+    }
+  }
 
   /** No point is later. */
   long maxNanos();
@@ -16,7 +25,7 @@ public interface PartOutline {
    * A part with at least the series that are still open. Blocks.
    *
    * @param closed a bit for each key of the table that is not needed
-   * @param isWide if not, it gives null sooner than list a file's series
+   * @param isWide if not, the reader leaves the cache of lists as it is
    */
-  @Nullable MetricPart forOpenKeys(long[] closed, boolean isWide);
+  MetricPart forOpenKeys(long[] closed, boolean isWide);
 }

@@ -86,6 +86,25 @@ public final class RecentFloats {
     return first;
   }
 
+  /** Takes the needed ones of some points up to the range's end, which have later writes later. */
+  void add(long[] times, double[] floats, int from, int to) {
+    int cell = makeRoom(to - from);
+    long[] ownTimes = nanos;
+    double[] ownValues = values;
+    long laterNanos = Long.MAX_VALUE;
+    boolean ascends = true;
+    for (int at = to - 1; at >= from; at--) {
+      long time = times[at];
+      if (time >= fromNanos) {
+        ownTimes[--cell] = time;
+        ownValues[cell] = floats[at];
+        ascends &= time < laterNanos;
+        laterNanos = time;
+      }
+    }
+    take(cell, ascends);
+  }
+
   /**
    * Takes the run that starts at a cell.
    *

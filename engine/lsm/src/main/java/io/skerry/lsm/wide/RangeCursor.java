@@ -6,7 +6,6 @@ import io.skerry.lsm.scan.PartOutline;
 import io.skerry.lsm.scan.RecentFloats;
 import io.skerry.lsm.scan.Voids;
 import io.skerry.series.Floats;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class RangeCursor extends WideCursor {
   private static final int ENTRY_BITS = 16;
   private static final int ENTRY_MASK = (1 << ENTRY_BITS) - 1;
-  private static final Floats NO_POINTS = new Floats(new long[0], new double[0], 0);
 
   /**
    * Where the series of some places are in the newest sources.
@@ -46,10 +44,7 @@ final class RangeCursor extends WideCursor {
     recent = new RecentFloats(scan.selection, scan.guard);
   }
 
-  /**
-   * Null if a series has two streams in a buffer, whose writes would have to be put in order, or a
-   * file is not listed.
-   */
+  /** Null if a series has two streams in a buffer, whose writes would have to be put in order. */
   static @Nullable RangeCursor open(WideScan scan) {
     if (scan.usualCount > ENTRY_MASK / 2) {
       scan.obstacle = Outcome.MANY_SERIES;
@@ -59,7 +54,7 @@ final class RangeCursor extends WideCursor {
     while (!scan.isNarrow && count > 1 && mayWait(scan, count - 1)) {
       count--;
     }
-    Placed placed = place(scan, new Places(scan), count);
+    Placed placed = place(scan, Places.of(scan), count);
     return placed == null ? null : new RangeCursor(scan, placed);
   }
 
@@ -75,50 +70,40 @@ final class RangeCursor extends WideCursor {
     for (int source = 0; source < sourceCount; source++) {
       List<PartOutline> outlines = scan.sources.get(source);
       parts[source] = new MetricPart[outlines.size()];
-      int[] placed = new int[places.keys().length];
+      entries[source] = new int[places.count()];
       for (int number = 0; number < outlines.size(); number++) {
         MetricPart part = places.partOf(outlines.get(number));
-        placed = part == null ? null : place(part, number, places, placed);
-        if (part == null || placed == null) {
+        if (!place(part, number, places, entries[source])) {
           return null;
         }
         parts[source][number] = part;
-      }
-      entries[source] = placed;
-    }
-    for (int source = 0; source < sourceCount; source++) {
-      if (entries[source].length < places.count()) {
-        entries[source] = Arrays.copyOf(entries[source], places.count());
       }
     }
     return new Placed(places, parts, entries);
   }
 
-  private static int @Nullable [] place(MetricPart part, int number, Places places, int[] soFar) {
-    int[] placed = soFar;
+  /** Returns false if another part has one of its series. */
+  private static boolean place(MetricPart part, int number, Places places, int[] placed) {
     int listed = places.list(part);
     int[] keyOfEntry = part.keys();
     int[] open = places.entries();
-    part.willRead(open, listed);
     for (int at = 0; at < listed; at++) {
-      int place = places.find(keyOfEntry[open[at]]);
-      place = place == Places.NONE ? places.add(keyOfEntry[open[at]]) : place;
-      if (place >= placed.length) {
-        placed = Arrays.copyOf(placed, places.keys().length);
-      } else if (placed[place] != 0) {
-        return null;
+      int place = places.chosen().rankOf(keyOfEntry[open[at]]);
+      if (placed[place] != 0) {
+        return false;
       }
       placed[place] = (number + 1) << ENTRY_BITS | open[at];
     }
-    return placed;
+    part.willRead(open, listed);
+    return true;
   }
 
   @Override
   @Nullable Places placeMore() {
-    if (parts.length == scan.sources.size()) {
+    if (parts.length == scan.sources.size() || putOff.isEmpty()) {
       return null;
     }
-    places = new Places(places, putOff);
+    places = places.only(putOff);
     Placed rest = Objects.requireNonNull(place(scan, places, scan.sources.size()));
     parts = rest.parts;
     entries = rest.entries;

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Goes through the series that a wide scan has chosen, by their {@link Places places}. */
 abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, RangeCursor {
+  static final Floats NO_POINTS = new Floats(new long[0], new double[0], 0);
+
   final WideScan scan;
   int count;
   int current = -1;
@@ -147,14 +149,14 @@ abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, R
     }
   }
 
-  /** Those of some places, for the grouper in {@linkplain #useGrouper use}. */
-  final void findGroups(int from, int to, Grouper by, int[] into) {
-    if (from < to && groups != null && groups.isConstant()) {
-      Arrays.fill(into, 0, to - from, groupAt(from, by));
+  /** Replaces some places with their groups, for the grouper in {@linkplain #useGrouper use}. */
+  final void toGroups(int[] places, int size, Grouper by) {
+    if (size > 0 && groups != null && groups.isConstant()) {
+      Arrays.fill(places, 0, size, groupAt(places[0], by));
       return;
     }
-    for (int place = from; place < to; place++) {
-      into[place - from] = groupAt(place, by);
+    for (int at = 0; at < size; at++) {
+      places[at] = groupAt(places[at], by);
     }
   }
 

@@ -41,7 +41,7 @@ public final class WideScan {
   private static final long RANGE_NANOS_MAX = TimeUnit.MINUTES.toNanos(30);
 
   /** A scan of few keys passes over no more of a metric's series. It does better with an index. */
-  private static final int NARROW_COUNT_MAX = 8192;
+  private static final int NARROW_COUNT_MAX = 16_384;
 
   private static final int BYTES_PER_SERIES = 64;
 

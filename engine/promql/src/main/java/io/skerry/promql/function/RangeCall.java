@@ -37,6 +37,11 @@ public record RangeCall(
   /** How many of the steps before a series begins cost as much as a point. */
   private static final int EMPTY_STEPS_PER_POINT = 4;
 
+  /**
+   * With no more points and steps than this, finding windows in blocks costs more than it saves.
+   */
+  private static final int SHORT_WORK_MAX = 64;
+
   /** A call that is not anchored. */
   public RangeCall(
       RangeFunction function,
@@ -119,23 +124,56 @@ public record RangeCall(
 
   /** Writes each step's result to {@code out}, using {@code window} as scratch space. */
   public void evaluate(Samples samples, Window window, double[] out, ScanGuard guard) {
-    if (function == RangeFunction.LATEST && out.length == 1 && samples.size == 1) {
-      // An instant query of a whole fleet comes here for millions of series.
-      long nanos = samples.nanos[0];
-      long end = ends.startMillis();
-      boolean inWindow = nanos > Grid.lastNano(end - rangeMillis) && nanos <= Grid.lastNano(end);
-      out[0] = inWindow ? samples.values[0] : Row.ABSENT;
-      window.work += 2;
+    // A rule or a graph of a whole fleet comes here for millions of short series.
+    boolean isShort =
+        samples.size + out.length <= SHORT_WORK_MAX && anchorMillis + aheadMillis == 0;
+    if (isShort && function == RangeFunction.LATEST) {
+      evaluateLatest(samples, out);
+      window.work += samples.size + out.length;
+    } else if (isShort && out.length == 1) {
+      out[0] = evaluateOnce(samples, window);
     } else {
       evaluateSteps(samples, window, out, guard);
     }
   }
 
+  private void evaluateLatest(Samples samples, double[] out) {
+    long[] nanos = samples.nanos;
+    int to = 0;
+    for (int step = 0; step < out.length; step++) {
+      long end = ends.at(step);
+      for (long endNanos = Grid.lastNano(end); to < samples.size && nanos[to] <= endNanos; ) {
+        to++;
+      }
+      boolean inWindow = to > 0 && nanos[to - 1] > Grid.lastNano(end - rangeMillis);
+      out[step] = inWindow ? samples.values[to - 1] : Row.ABSENT;
+    }
+  }
+
+  private double evaluateOnce(Samples samples, Window window) {
+    long[] nanos = samples.nanos;
+    int from = 0;
+    int to = samples.size;
+    for (long end = Grid.lastNano(ends.startMillis()); to > 0 && nanos[to - 1] > end; ) {
+      to--;
+    }
+    long before = Grid.lastNano(ends.startMillis() - rangeMillis);
+    while (from < to && nanos[from] <= before) {
+      from++;
+    }
+    window.work += 1 + to - from;
+    window.over(samples);
+    prepare(window);
+    describe(0, window);
+    window.from = from;
+    window.to = to;
+    return from == to ? Row.ABSENT : function.apply(window);
+  }
+
   private void evaluateSteps(Samples samples, Window window, double[] out, ScanGuard guard) {
     long[] nanos = samples.nanos;
     int size = samples.size;
-    window.nanos = nanos;
-    window.values = samples.values;
+    window.over(samples);
     prepare(window);
     int step = size == 0 ? out.length : stepsEndingBefore(nanos[0], out.length);
     Arrays.fill(out, 0, step, Row.ABSENT);

@@ -73,4 +73,12 @@ public final class Window {
   double[] copyValues() {
     return Arrays.copyOfRange(values, from, to);
   }
+
+  /** The arrays are mostly the same as before, and storing a reference costs more than a test. */
+  void over(Samples samples) {
+    if (nanos != samples.nanos || values != samples.values) {
+      nanos = samples.nanos;
+      values = samples.values;
+    }
+  }
 }
