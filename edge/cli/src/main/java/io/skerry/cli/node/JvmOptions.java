@@ -117,6 +117,14 @@ public final class JvmOptions {
           "io.skerry.base.bytes.Bytes::putLong");
 
   /**
+   * Trained code is compiled before its callees have run, and by the profile of a training's first
+   * seconds, when no key is known. The compiler would leave the usual path's small methods out for
+   * good: see journal/trained-code.md.
+   */
+  private static final List<String> INLINING_OF_TRAINED_CODE =
+      List.of("-XX:MaxTrivialSize=35", "-XX:InlineFrequencyRatio=0.02");
+
+  /**
    * A quarter of the usual thresholds. Code that is not optimized updates counters, and where every
    * wake-up finds the caches cold those cost more than compiling: see journal/cold-loops.md.
    */
@@ -283,6 +291,7 @@ public final class JvmOptions {
       options.add("-XX:CICompilerCount=2");
       options.addAll(LESS_INTERPRETING);
       options.addAll(role.role() == Role.STORAGE ? LESS_COMPILING : List.of());
+      options.addAll(role.role() == Role.GATEWAY ? INLINING_OF_TRAINED_CODE : List.of());
       options.add("-XX:CompileCommand=quiet");
       ALWAYS_INLINED.forEach(method -> options.add("-XX:CompileCommand=inline," + method));
       options.addAll(crowded ? LESS_INLINING : List.of());

@@ -1,0 +1,41 @@
+# Code that is compiled from a training
+
+## The problem
+
+A large local cluster, and a gateway that is started by itself, [compile their trained methods before the load](crowded-machine.md). A gateway's profile showed calls of methods of nine bytes, in optimized code.
+So two gateways of one cluster shared a sixth of the day, one with no cache at all. **The trained one took 12 to 17% more, for good,** since a JVM never compiles a method again unless it traps.
+
+`-XX:+PrintInlining` gave two causes.
+
+- **"Never executed."** The compiler inlines no method of over six bytes that has neither run nor been compiled. Before the load nothing has run, so the order of the queue decided. That was 456 calls.
+- **"Low call site frequency."** A method's profile is that of its first few thousand calls. In training those all come before any key has a number, so the path of known keys counts as rare.
+
+## What was tried
+
+Two or three gateways of one cluster each had their own options, and equal shares of 0.14 to 0.16 of the day, on four busy cores. Figures are ns a point of all threads but the optimizing compiler's, in windows of 20 s from the second minute. Compare only within a block.
+
+| | ns a point | CPU-seconds until all is compiled |
+| --- | --- | --: |
+| Compiled before the load | 963, 997, 961 | |
+| No cache | 838, 850, 849 | |
+| | | |
+| Compiled before the load | 1,127, 1,104 | |
+| The same without `SkipTier2IfPossible` | 1,113, 1,034 | |
+| The cache, with nothing compiled early | 1,088, 1,023 | |
+| | | |
+| Compiled before the load | 1,150, 1,105 | 17 |
+| And `MaxTrivialSize=35` | 1,095, 1,030 | 23 |
+| And that and `MaxInlineSize` at 70, with `InlineFrequencyRatio=0.02` | 1,050, 970 | 36 |
+| | | |
+| Compiled before the load | 1,257, 1,264, 1,139 | 17 |
+| **And `MaxTrivialSize=35`, with `InlineFrequencyRatio=0.02`** | 1,089, 1,079, 1,037 | 23 |
+| The same, and a training that begins with 4 s of a small fleet | 1,064, 1,101, 1,025 | |
+
+`MaxTrivialSize` exempts small methods from both rules. The ratio lets a call that is made once in fifty count as hot.
+
+**The chosen options take 9 to 15% off a gateway.** Their price is a third more compiling, so a gateway that [restarts beside another](gateway-warm-up.md) opens a few seconds later. The larger sizes would pass its 20 s.
+The small fleet was meant to give profiles of known keys. The cold training cluster took 2 s to answer it, so those came too late.
+
+## Wrong guess
+
+**That trained code is as good as any once it is optimized.** Every earlier trial of the caches measured how soon a node was quick, and none how quick it then was.
