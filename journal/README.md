@@ -50,6 +50,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [What a request costs a gateway](cost-of-a-request.md)
 - [What three guards make a client wait](guards-off-the-path.md)
 - [A gateway that is quick when it opens](gateway-warm-up.md)
+- [Code that is compiled from a training](trained-code.md)
 - [Remote write's tail was the first flushes](first-flushes.md)
 - [Senders that wait for each answer](closed-loop-senders.md)
 - [A slow node's backlog in a gateway](gateway-backlog.md)
