@@ -33,6 +33,10 @@ public final class JvmOptions {
 
   private static final long MIB = 1 << 20;
   private static final long OUTSIDE_HEAP_BYTES = 768 * MIB;
+
+  /** A busy storage node copies 100 MB of so much in each pause: see journal/national-day.md. */
+  private static final long LARGE_YOUNG_BYTES = 512 * MIB;
+
   private static final String PRE_TOUCH = "-XX:+AlwaysPreTouch";
 
   private static final List<String> SMALL =
@@ -45,15 +49,14 @@ public final class JvmOptions {
 
   /**
    * G1 reuses the memory of flushed buffers, where the serial collector copies survivors to ever
-   * new pages and stalls on their faults. What outlives two collections here lives long. Nodes have
-   * no unused classes, and looking for them would pause each marking for 20 ms.
+   * new pages and stalls on their faults. Nodes have no unused classes, and looking for them would
+   * pause each marking for 20 ms.
    */
   private static final List<String> G1 =
       List.of(
           "-XX:+UseG1GC",
           "-XX:ConcGCThreads=1",
           "-XX:MaxGCPauseMillis=10",
-          "-XX:MaxTenuringThreshold=1",
           "-XX:-ClassUnloadingWithConcurrentMark");
 
   /** Keeps the heap little larger than what lives in it, so that its pages are reused. */
@@ -270,8 +273,11 @@ public final class JvmOptions {
       // Long pauses there are waits for a core, and no reason to enlarge the heap.
       options.addAll(crowded && !small ? List.of("-XX:GCTimeRatio=1") : List.of());
       options.addAll(growthMib > 0 ? G1_GROWS_LATE : List.of());
+      // What outlives two collections lives long, or one if the young generation is large.
+      boolean large = machine == Machine.OWN && youngBytes(role, machine) >= LARGE_YOUNG_BYTES;
+      options.addAll(small ? List.of() : List.of("-XX:MaxTenuringThreshold=" + (large ? 0 : 1)));
       // A gateway copies all the requests that are in flight.
-      int threads = crowded ? 1 : role.role() == Role.GATEWAY ? 4 : 2;
+      int threads = crowded ? 1 : large || role.role() == Role.GATEWAY ? 4 : 2;
       options.addAll(small ? List.of() : List.of("-XX:ParallelGCThreads=" + threads));
       if (role.role() == Role.STORAGE && !small) {
         // It changes few references, so a pause can look at them with no thread to prepare them.

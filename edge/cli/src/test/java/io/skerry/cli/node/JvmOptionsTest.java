@@ -43,7 +43,10 @@ class JvmOptionsTest {
   void aStorageNodesYoungGenerationGrowsWithItsHeap() {
     var storage = new StorageOptions();
     storage.writeBuffer = new ByteSize(4L << 30);
-    assertThat(new JvmOptions().forNode(storage, Machine.OWN)).contains("-XX:MaxNewSize=1024m");
+    assertThat(new JvmOptions().forNode(storage, Machine.OWN))
+        .contains("-XX:MaxNewSize=1024m", "-XX:MaxTenuringThreshold=0", "-XX:ParallelGCThreads=4");
+    assertThat(new JvmOptions().forNode(new StorageOptions(), Machine.OWN))
+        .contains("-XX:MaxTenuringThreshold=1", "-XX:ParallelGCThreads=2");
   }
 
   @Test
