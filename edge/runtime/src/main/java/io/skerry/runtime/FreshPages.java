@@ -87,10 +87,17 @@ public final class FreshPages {
     provideOld(oldBytes);
   }
 
-  /** From now on stays ahead by about what two collections keep, or less in an idle node. */
-  public void keepAhead() {
+  /**
+   * From now on stays ahead by about what two collections keep, or less in an idle node.
+   *
+   * @param firstBytes so much of the heap, if any, is provided first
+   */
+  public void keepAhead(long firstBytes) {
     Runnable task =
         () -> {
+          if (firstBytes > 0) {
+            provideFirst(firstBytes - youngBytes);
+          }
           while (readyBytes < heap.bytes()) {
             long used = old.getUsage().getUsed();
             provideOld(used + used / SLACK_DIVISOR + Math.min(used, youngBytes / 3));

@@ -63,10 +63,6 @@ public final class JvmOptions {
   private static final List<String> G1_LEAN =
       List.of("-XX:MinHeapFreeRatio=10", "-XX:-G1UseAdaptiveIHOP");
 
-  /** The heap grows only once what lives in it needs that, and by small steps. */
-  private static final List<String> G1_GROWS_LATE =
-      List.of("-XX:MinHeapFreeRatio=10", "-XX:GCTimeRatio=1");
-
   /** Such a heap is marked once this much of its usual size is old. */
   private static final int MARKED_PERCENT = 70;
 
@@ -156,6 +152,9 @@ public final class JvmOptions {
           // What is still queued when the load ends is compiled all the same.
           "-XX:TieredCompileTaskTimeout=1000000",
           "-XX:CICompilerCount=6",
+          // What is only ever inlined here is interpreted for long where a node inlines less.
+          "-XX:MaxTrivialSize=6",
+          "-XX:InlineFrequencyRatio=0.25",
           "-XX:FreqInlineSize=50",
           "-XX:InlineSmallCode=500");
 
@@ -238,9 +237,12 @@ public final class JvmOptions {
 
   /** The options, with those in {@code SKERRY_JAVA_OPTS} last so that they win. */
   public List<String> forNode(RoleOptions role, Machine machine) {
-    long heapMib = Math.ceilDiv(heapBytes(role), MIB);
     List<String> extra =
         List.of(System.getenv().getOrDefault("SKERRY_JAVA_OPTS", "").split("\\s+"));
+    boolean touched = extra.contains(PRE_TOUCH);
+    long growth =
+        machine == Machine.OWN && !touched && !isCollectorChosen() ? role.growthBytes() : 0;
+    long heapMib = Math.ceilDiv(heapBytes(role) + growth, MIB);
     List<String> options = new ArrayList<>();
     options.add("-XX:+ExitOnOutOfMemoryError");
     options.add("-XX:+UseCompactObjectHeaders");
@@ -254,25 +256,24 @@ public final class JvmOptions {
     // Otherwise Netty unpacks its native library into the temporary folder, which may be noexec.
     Path jar = Path.of(System.getProperty("java.class.path")).toAbsolutePath();
     options.add("-Djava.library.path=" + jar.resolveSibling("lib"));
-    long growthMib = machine == Machine.OWN ? role.growthBytes() / MIB : 0;
-    options.add("-Xmx" + (heapMib + growthMib) + "m");
+    options.add("-Xmx" + heapMib + "m");
     options.add("-XX:MaxDirectMemorySize=" + (queueBudgetBytes() / MIB + 256) + "m");
     boolean crowded = isCrowded(role, machine);
     options.addAll(crowded ? List.of(LowPriority.ON_FEW_CORES) : List.of());
-    // A heap that the JVM touches in advance should not grow, since it touches each step in a
+    // A heap that the JVM touches in advance must not grow, since it would touch each step in a
     // pause.
-    boolean lean = machine != Machine.OWN && !extra.contains(PRE_TOUCH);
-    // A storage node's heap grows for minutes. It is committed whole, so that its pages can be
-    // provided outside the pauses, and stays small by being marked as soon as a small one.
-    boolean pagesAhead = lean && !crowded && role.role() == Role.STORAGE && !isCollectorChosen();
-    long firstMib = lean && !pagesAhead ? usualHeapBytes(role, machine) / MIB : heapMib;
+    boolean lean = growth > 0 || (machine != Machine.OWN && !touched);
+    // A heap that grows for minutes is committed whole, so that its pages can be provided outside
+    // the pauses, and stays small by being marked as soon as a small one.
+    boolean pagesAhead =
+        growth > 0 || (lean && !crowded && role.role() == Role.STORAGE && !isCollectorChosen());
+    long usualBytes = growth > 0 ? heapBytes(role) + growth / 3 * 2 : usualHeapBytes(role, machine);
+    long firstMib = lean && !pagesAhead ? usualBytes / MIB : heapMib;
     if (!isCollectorChosen()) {
       options.addAll(small ? List.of("-XX:+UseSerialGC") : G1);
-      options.addAll(
-          lean && !small ? leanOptions(usualHeapBytes(role, machine), firstMib * MIB) : List.of());
+      options.addAll(lean && !small ? leanOptions(usualBytes, firstMib * MIB) : List.of());
       // Long pauses there are waits for a core, and no reason to enlarge the heap.
       options.addAll(crowded && !small ? List.of("-XX:GCTimeRatio=1") : List.of());
-      options.addAll(growthMib > 0 ? G1_GROWS_LATE : List.of());
       // What outlives two collections lives long, or one if the young generation is large.
       boolean large = machine == Machine.OWN && youngBytes(role, machine) >= LARGE_YOUNG_BYTES;
       options.addAll(small ? List.of() : List.of("-XX:MaxTenuringThreshold=" + (large ? 0 : 1)));
@@ -297,10 +298,9 @@ public final class JvmOptions {
       options.add("-XX:CICompilerCount=2");
       options.addAll(LESS_INTERPRETING);
       options.addAll(role.role() == Role.STORAGE ? LESS_COMPILING : List.of());
-      options.addAll(role.role() == Role.GATEWAY ? INLINING_OF_TRAINED_CODE : List.of());
+      options.addAll(crowded ? LESS_INLINING : INLINING_OF_TRAINED_CODE);
       options.add("-XX:CompileCommand=quiet");
       ALWAYS_INLINED.forEach(method -> options.add("-XX:CompileCommand=inline," + method));
-      options.addAll(crowded ? LESS_INLINING : List.of());
       options.addAll(crowded ? OPTIMIZE_SOONER : List.of());
       if (System.getProperty("os.name").equals("Linux")) {
         options.add("-XX:+UseTransparentHugePages");

@@ -83,7 +83,7 @@ public final class WarmUp {
       awaitCompilers(POLLS_MAX, () -> true);
       LOG.info(DONE);
     }
-    pages.ifPresent(FreshPages::keepAhead);
+    pages.ifPresent(all -> all.keepAhead(role.growthBytes() > 0 ? role.fullHeapBytes() : 0));
   }
 
   /** Fills the first heap with garbage. A page's first use would otherwise stall a collection. */

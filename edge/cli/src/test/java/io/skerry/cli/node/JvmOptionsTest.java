@@ -95,7 +95,10 @@ class JvmOptionsTest {
     var jvm = new JvmOptions();
     var gateway = new GatewayOptions();
     assertThat(jvm.fitTo(20L << 30, gateway)).isEmpty();
-    assertThat(jvm.forNode(gateway, Machine.OWN)).contains("-Xms3072m", "-Xmx7168m");
+    assertThat(jvm.forNode(gateway, Machine.OWN))
+        .contains("-Xms7168m", "-Xmx7168m", "-XX:InitiatingHeapOccupancyPercent=56")
+        .anyMatch(option -> option.startsWith("-Dskerry.pagesAhead="))
+        .doesNotContain("-XX:+AlwaysPreTouch");
     assertThat(jvm.forNode(gateway, Machine.CROWDED)).contains("-Xmx3072m");
 
     assertThat(gateway.lentToNumbersBytes(7L << 30) >> 20).isEqualTo(4096 + 1536);
@@ -109,7 +112,7 @@ class JvmOptionsTest {
     var jvm = new JvmOptions();
     var gateway = new GatewayOptions();
     assertThat(jvm.fitTo(3840L << 20, gateway)).isEmpty();
-    assertThat(jvm.forNode(gateway, Machine.OWN)).contains("-Xmx3072m");
+    assertThat(jvm.forNode(gateway, Machine.OWN)).contains("-Xmx3072m", "-XX:+AlwaysPreTouch");
     assertThat(jvm.fitTo(4864L << 20, gateway)).isEmpty();
     assertThat(jvm.forNode(gateway, Machine.OWN)).contains("-Xmx3328m");
 
