@@ -382,3 +382,36 @@ Each of those five has had a change that only the whole load can judge. Twelve m
 1. Which settings of the collector shorten a storage node's pauses? Four groups of three nodes each have one.
 2. Do reads now keep up while a zone is away, and do its heirs replay sooner?
 3. Why did 70 rules fail without the store in the sixth run, and do they still?
+
+dff85aa8 ran for 14 minutes, with default gateways and `--write-buffer 2GiB --heap 8GiB`. All of 659,000 answers, and a sample of 411M points, were right.
+**It gives no calm figures.** The hosts took 14 to 18 cores, among them half of a gateway's, a generator's and a storage node's. That gateway stayed ready and refused 100 to 400 writes a second, until we killed it.
+Five seconds of busy loops before the start had shown little of this. The hosts take most from machines that wake often.
+
+| Change | Seventh run | Eighth |
+| --- | --- | --- |
+| Pages come from the page cache: cores of the disk's threads | 2.8 | 0.5, nearly all for writing |
+| Merges are spread: their most cores in 30 s | 8 | 4.6, after the zone's loss. Otherwise 3.0 |
+| No search for unused classes: a log leader's pause, p90 in ms | 16 | 9 to 11 |
+| Default gateways, and smaller heaps on storage nodes: GiB resident | 177 | 139 |
+
+### The collector
+
+A storage node allocated 770 MB a second. Of that, 180 were pages on their way through the memory cache, which live for about a second. These are each group's three nodes in seconds 170 to 345.
+
+| Young generation | Pause, ms: p50 | p90 | Share of the time | Cores |
+| --- | --- | --- | --- | --- |
+| 789 MiB, on one node of the seventh run | 25 | 40 | 2.5% | 0.06 |
+| 256 MiB | 14, 15, 14 | 21, 26, 20 | 5.2 to 5.6% | 0.09 to 0.10 |
+| 128 MiB, with mixed collections in 32 steps | 9, 12, 10 | 22, 27, 22 | 7.7 to 9.5% | 0.13 to 0.15 |
+| 256 MiB, with promotion at the first collection | 10, 14, 11 | 20, 35, 18 | 3.6 to 5.0% | 0.06 to 0.08 |
+| 256 MiB, with four threads in place of two | 10, 11, 13 | 14, 27, 22 | 3.5 to 5.1% | 0.11 to 0.15 |
+
+We had expected pauses to shrink with the young generation. They do not, since the pages outlive any small one. So it stays large, and a large one now has both of the last two settings (e47c5f34).
+Keeping only pages that are used twice would copy less still. That was not built.
+
+### What the faults showed
+
+- **Healthy heirs are now quick.** They replayed a killed node's regions in 3 to 4 s, and their share of a zone's in about 5.
+- **An empty node inherited whole failovers.** A slow node's 76 regions all went to one that had been up for 3 s, which replayed them for 28 s. Writes got 503 and 504 meanwhile. The zone's loss then gave 116 regions to the slow node itself, a second after it was cleared. It had not finished when the zone returned.
+- **Setting a slow node aside is a failover, so it needs the store.** Once it came 2 s before the outage, and 20 to 45 rules a second failed until the store was back. Once it came during the outage, and 53 regions that were being served could not be read.
+- **Default gateways paused for 150 to 430 ms** each time that their heaps grew.

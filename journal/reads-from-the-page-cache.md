@@ -29,3 +29,5 @@ One thread read 17 KB at random from 300 files, in four alternate rounds on a bu
 | --- | --- | --- |
 | By the disk's threads | 145, 130, 130, 113 | 141, 103, 100, 88 |
 | From the page cache | 17, 15, 11, 10 | 32, 18, 12, 10 |
+
+In the [next national run](national-day.md#the-eighth-run) the disk's threads took 0.5 cores in place of 2.8.
