@@ -154,7 +154,7 @@ public final class RegionCost {
         switch (arguments[0]) {
           case "twelve" -> new Shape(40, 21, 3000, 1, 96, 960, 1000, 128);
           case "full" -> new Shape(400, 2, 3000, 1, 1200, 12_000, 1000, 1024);
-          case "national" -> new Shape(10, 111, 8000, 4, 96, 960, 375, 32);
+          case "national" -> new Shape(10, 111, 8000, 4, 96, 960, 375, 70);
           default -> throw new IllegalArgumentException("no such shape");
         };
     Path disk = Files.createTempDirectory("region-cost");
@@ -420,6 +420,7 @@ public final class RegionCost {
     }
 
     private void move() {
+      store.releaseLists(files);
       table = new SeriesTable(1, new Digests(0));
       texts.forEach(table.texts()::intern);
       live = new WriteBuffer(table, table.heapBytes(), new Spellings());

@@ -61,7 +61,14 @@ public final class Values {
     return mantissa / POWERS_OF_TEN[scale];
   }
 
-  /** The same for many of one scale. With the divisor outside it, the loop is vectorized. */
+  /** What the mantissas of a scale are divided by. */
+  public static double powerOfTen(int scale) {
+    return POWERS_OF_TEN[scale];
+  }
+
+  /**
+   * {@link #toDouble} for many of one scale. With the divisor outside it, the loop is vectorized.
+   */
   public static void toDoubles(long[] mantissas, int scale, double[] floats, int count) {
     double divisor = POWERS_OF_TEN[scale];
     for (int index = 0; index < count; index++) {

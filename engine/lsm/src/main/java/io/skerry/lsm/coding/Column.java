@@ -27,6 +27,16 @@ public final class Column {
   /** Fewer points are turned into floats sooner one by one. */
   private static final int VECTOR_POINTS_MIN = 24;
 
+  /** By tag: what turns a number into its float. */
+  private static final double[] DIVISORS =
+      IntStream.range(0, 32)
+          .mapToDouble(
+              tag ->
+                  tag <= Values.MAX_SCALE
+                      ? Values.powerOfTen(tag)
+                      : tag == Values.INTEGER ? 1 : Double.NaN)
+          .toArray();
+
   private final ByteWriter text = new ByteWriter(0);
   private final LastWrites lastWrites = new LastWrites();
   private final ValueReader reader = new ValueReader();
@@ -268,15 +278,11 @@ public final class Column {
     return floatOf(tags[index], numbers[index]);
   }
 
-  /** The same for a stored value. */
+  /** The same for a stored value. Neighbours' tags differ at random, so it has no branch. */
   public static double floatOf(int tag, long number) {
-    return tag <= Values.MAX_SCALE ? Values.toDouble(number, tag) : otherFloatOf(tag, number);
-  }
-
-  private static double otherFloatOf(int tag, long number) {
-    return tag == Values.DOUBLE
-        ? Double.longBitsToDouble(number)
-        : tag == Values.INTEGER ? (double) number : Double.NaN;
+    long isRaw = ((tag ^ Values.DOUBLE) - 1) >> 31;
+    long quotient = Double.doubleToRawLongBits(number / DIVISORS[tag & (DIVISORS.length - 1)]);
+    return Double.longBitsToDouble((number & isRaw) | (quotient & ~isRaw));
   }
 
   private boolean hasOneTag() {

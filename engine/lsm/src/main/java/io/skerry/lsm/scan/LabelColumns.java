@@ -82,6 +82,16 @@ public final class LabelColumns {
     return known != null && known.size >= count ? known : extend(name, texts, count);
   }
 
+  /** Whether readers have made the columns of these labels, which then cost little to extend. */
+  boolean hasAll(List<byte[]> names) {
+    for (byte[] name : names) {
+      if (find(name) == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private @Nullable Values find(byte[] name) {
     for (Values column : latest) {
       if (Arrays.equals(column.name, name)) {

@@ -49,17 +49,27 @@ public final class LabelMemo {
   /** Zero for one label. */
   private final int minorCount;
 
-  /** A scan meets keys in no order, so the columns are first pulled into the processor's cache. */
+  /** Keeps the touching reads from being dropped. */
   @SuppressWarnings("unused")
-  private final int touched;
+  private int touched;
 
-  /** For a scan of so many of a table's keys. Null if it would not pay. */
+  /** For a scan of so many of a table's keys, in any order. Null if it would not pay. */
   public static @Nullable LabelMemo of(
+      KeyTable table, List<byte[]> labels, int keyCount, ScanGuard guard) {
+    LabelMemo memo = ofAscending(table, labels, keyCount, guard);
+    if (memo != null && isLargeShare(keyCount, table)) {
+      memo.touchColumns();
+    }
+    return memo;
+  }
+
+  /** The same for one that meets them in the order of their numbers. */
+  public static @Nullable LabelMemo ofAscending(
       KeyTable table, List<byte[]> labels, int keyCount, ScanGuard guard) {
     if (!labels.isEmpty()
         && (keyCount < KEYS_MIN
-            || table.count() > (long) TEXTS_PER_KEY_MAX * keyCount
-            || !guard.indexesLabels())) {
+            || !guard.indexesLabels()
+            || !(isLargeShare(keyCount, table) || table.columns().hasAll(labels)))) {
       return null;
     }
     List<byte[]> names = inOrderOfKeys(labels);
@@ -79,6 +89,10 @@ public final class LabelMemo {
     int slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(slots - 1);
     guard.reserve((long) HEAP_PER_SLOT << slotBits);
     return new LabelMemo(table.texts(), names, columns, slotBits, allFit);
+  }
+
+  private static boolean isLargeShare(int keyCount, KeyTable table) {
+    return table.count() <= (long) TEXTS_PER_KEY_MAX * keyCount;
   }
 
   private static List<byte[]> inOrderOfKeys(List<byte[]> names) {
@@ -106,6 +120,10 @@ public final class LabelMemo {
     major = isUsual ? columns[0].ofKey() : null;
     minor = isUsual ? columns[columns.length - 1].ofKey() : NO_COLUMN;
     minorCount = columns.length == 2 ? columns[1].valueCount() : 0;
+  }
+
+  /** Pulls them into the processor's cache. */
+  private void touchColumns() {
     int sum = 0;
     for (LabelColumns.Values column : columns) {
       for (int key = 0; key < column.size(); key += KEYS_PER_CACHE_LINE) {

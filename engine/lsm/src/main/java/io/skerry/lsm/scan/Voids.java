@@ -58,6 +58,6 @@ public final class Voids {
 
   /** Whether the number in force at the time of a {@link Column}'s value is an earlier one. */
   public static boolean hidesNumber(int tag, long number) {
-    return tag == Values.STRING || (tag == Values.DOUBLE && number == ReplicaMarks.VOID_BITS);
+    return tag == Values.STRING || (number == ReplicaMarks.VOID_BITS && tag == Values.DOUBLE);
   }
 }

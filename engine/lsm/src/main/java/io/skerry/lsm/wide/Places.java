@@ -78,7 +78,8 @@ final class Places {
     LabelMemo verdicts =
         scan.isNarrow
             ? null
-            : LabelMemo.of(scan.table, namesIn(scan.selection), scan.usualCount, scan.guard);
+            : LabelMemo.ofAscending(
+                scan.table, namesIn(scan.selection), scan.usualCount, scan.guard);
     var spelled = new ByteWriter(0);
     int tested = 0;
     for (int word = 0; word < chosen.length; word++) {

@@ -145,7 +145,7 @@ abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, R
       if (groups != null) {
         scan.guard.release(groups.heapBytes());
       }
-      groups = LabelMemo.of(scan.table, by.labelNames(), count, scan.guard);
+      groups = LabelMemo.ofAscending(scan.table, by.labelNames(), count, scan.guard);
     }
   }
 
