@@ -36,6 +36,18 @@ Two or three gateways of one cluster each had their own options, and equal share
 **The chosen options take 9 to 15% off a gateway.** Their price is a third more compiling, so a gateway that [restarts beside another](gateway-warm-up.md) opens a few seconds later. The larger sizes would pass its 20 s.
 The small fleet was meant to give profiles of known keys. The cold training cluster took 2 s to answer it, so those came too late.
 
+## Storage nodes with no trained profiles
+
+Three storage nodes shared 0.04 of the national day, in one run on a busy machine. These are millicores of the loop, scans and flushes, in three windows of 80 s from second 140.
+
+| | Millicores | The optimizing compiler's |
+| --- | --- | --- |
+| The cache as it was | 343, 360, 382 | 10, 12, 8 |
+| The two options | 329, 371, 350 | 16, 14, 10 |
+| `-XX:-AOTReplayTraining` | 325, 317, 346 | 44, 30, 20 |
+
+So a node that lives long might save a further 6% without the profiles. That is little more than the windows differ, and it would start more slowly, so they stay.
+
 ## Wrong guess
 
 **That trained code is as good as any once it is optimized.** Every earlier trial of the caches measured how soon a node was quick, and none how quick it then was.
