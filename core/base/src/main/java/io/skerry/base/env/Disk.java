@@ -27,6 +27,11 @@ public interface Disk {
   /** Deletes a file if it exists. Those who have it open can still read it. */
   void delete(String name) throws IOException;
 
+  /** The same for a file that nobody reads any more, without holding up the syncs of others. */
+  default void discard(String name) throws IOException {
+    delete(name);
+  }
+
   void syncDirectory() throws IOException;
 
   long freeBytes() throws IOException;

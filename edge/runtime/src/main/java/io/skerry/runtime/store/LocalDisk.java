@@ -17,9 +17,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A directory on the real disk. */
 public final class LocalDisk implements Disk {
+  private static final int DISCARD_STEP_BYTES = 2 << 20;
+
   private final Path directory;
   private final FileStore volume;
   private final Predicate<Path> readOnly;
@@ -81,6 +84,37 @@ public final class LocalDisk implements Disk {
   @Override
   public void delete(String name) throws IOException {
     Files.deleteIfExists(directory.resolve(name));
+  }
+
+  /**
+   * A file system may tell the device of freed blocks at once, and all syncs wait for that. So a
+   * large file is freed in steps: see journal/tail-by-phases.md.
+   */
+  @Override
+  public void discard(String name) throws IOException {
+    try (LocalFile large = openIfLargeAndSole(directory.resolve(name))) {
+      delete(name);
+      if (large != null) {
+        // Otherwise a power cut could bring it back cut short.
+        syncDirectory();
+        for (long steps = large.size() / DISCARD_STEP_BYTES; steps > 0; steps--) {
+          large.truncate(steps * DISCARD_STEP_BYTES);
+        }
+      }
+    }
+  }
+
+  /** A file with another name, as in a copy that was made of links, must stay whole. */
+  private static @Nullable LocalFile openIfLargeAndSole(Path path) {
+    try {
+      return Files.size(path) > 2 * DISCARD_STEP_BYTES
+              && !Files.isSymbolicLink(path)
+              && Files.getAttribute(path, "unix:nlink").equals(1)
+          ? new LocalFile(path, WRITE)
+          : null;
+    } catch (IOException | UnsupportedOperationException _) {
+      return null;
+    }
   }
 
   @Override

@@ -27,6 +27,30 @@ class LocalDiskTest {
   }
 
   @Test
+  void aDiscardedFileIsFreedInStepsUnlessItHasAnotherName(@TempDir Path directory)
+      throws IOException {
+    int size = 9_000_001;
+    Files.write(directory.resolve("small"), new byte[3]);
+    Files.write(directory.resolve("large"), new byte[size]);
+    Files.write(directory.resolve("kept"), new byte[size]);
+    LocalDisk disk = new LocalDisk(directory);
+
+    Files.createSymbolicLink(directory.resolve("symbolic"), directory.resolve("kept"));
+    disk.discard("symbolic");
+    Files.createLink(directory.resolve("linked"), directory.resolve("kept"));
+    disk.discard("linked");
+    disk.discard("small");
+    disk.discard("missing");
+    try (DiskFile large = disk.open("large")) {
+      disk.discard("large");
+      assertThat(large.size()).isLessThan(size / 4);
+    }
+
+    assertThat(disk.list()).containsExactly("kept");
+    assertThat(directory.resolve("kept")).hasSize(size);
+  }
+
+  @Test
   void anUncachedFileGivesAnyRangeOfWhatWasWritten(@TempDir Path directory) throws IOException {
     Random random = new Random(1);
     byte[] content = new byte[1_000_003];

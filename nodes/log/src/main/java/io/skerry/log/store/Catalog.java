@@ -283,9 +283,9 @@ final class Catalog {
 
   /** A segment that was never written still lies under the name of its spare. */
   private void delete(StoredFile file) throws IOException {
-    context.disk().delete(file.name());
+    context.disk().discard(file.name());
     if (file.reuses != null) {
-      context.disk().delete(file.reuses);
+      context.disk().discard(file.reuses);
     }
   }
 
