@@ -41,6 +41,10 @@ public final class RegionChanges {
   private long runMinNanos = Long.MAX_VALUE;
   private long runMaxNanos = Long.MIN_VALUE;
 
+  // The run before, which is not noted either, since late rows come among live ones.
+  private long otherMinNanos = Long.MAX_VALUE;
+  private long otherMaxNanos = Long.MIN_VALUE;
+
   private Cutoffs cutoffs;
   private Lapses lapses;
 
@@ -51,7 +55,7 @@ public final class RegionChanges {
   }
 
   ChangeLog.Version now() {
-    endRun();
+    endRuns();
     return log.now(reachNanos());
   }
 
@@ -89,7 +93,7 @@ public final class RegionChanges {
     if (!lapses.list().isEmpty()) {
       return Optional.empty();
     }
-    endRun();
+    endRuns();
     var unflushed = new ChangedTimes();
     frozenTimes.values().forEach(times -> unflushed.addAll(times, 0));
     unflushed.addAll(liveTimes, 0);
@@ -116,15 +120,37 @@ public final class RegionChanges {
   }
 
   private void extendRun(long nanos) {
-    if (nanos >> GRAIN_BITS < (runMinNanos >> GRAIN_BITS) - 1
-        || nanos >> GRAIN_BITS > (runMaxNanos >> GRAIN_BITS) + 1) {
-      endRun();
+    if (!isNearRun(nanos)) {
+      swapRuns();
+      if (!isNearRun(nanos)) {
+        endRun();
+      }
     }
     runMinNanos = Math.min(runMinNanos, nanos);
     runMaxNanos = Math.max(runMaxNanos, nanos);
   }
 
+  private boolean isNearRun(long nanos) {
+    return nanos >> GRAIN_BITS >= (runMinNanos >> GRAIN_BITS) - 1
+        && nanos >> GRAIN_BITS <= (runMaxNanos >> GRAIN_BITS) + 1;
+  }
+
+  private void swapRuns() {
+    long minNanos = runMinNanos;
+    long maxNanos = runMaxNanos;
+    runMinNanos = otherMinNanos;
+    runMaxNanos = otherMaxNanos;
+    otherMinNanos = minNanos;
+    otherMaxNanos = maxNanos;
+  }
+
   /** Must come before any look at the log or the live times. */
+  private void endRuns() {
+    endRun();
+    swapRuns();
+    endRun();
+  }
+
   private void endRun() {
     if (runMinNanos <= runMaxNanos) {
       onRowsBetween(runMinNanos, runMaxNanos);
@@ -140,14 +166,14 @@ public final class RegionChanges {
 
   /** The rows so far end with this entry, so a checkpoint may. */
   void onFrozen(long sequence) {
-    endRun();
+    endRuns();
     frozenTimes.put(sequence, liveTimes);
     liveTimes = new ChangedTimes();
   }
 
   /** The rows after the checkpoint go. */
   void onDropped() {
-    endRun();
+    endRuns();
     log.record(times -> frozenTimes.values().forEach(frozen -> times.addAll(frozen, 0)));
     log.record(times -> times.addAll(liveTimes, 0));
     frozenTimes.clear();

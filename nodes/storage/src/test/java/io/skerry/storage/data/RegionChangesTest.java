@@ -67,6 +67,18 @@ class RegionChangesTest {
   }
 
   @Test
+  void lateRowsAmongLiveOnesTouchOnlyTheirOwnTimes() {
+    var rows = new DeltaRowsWriter();
+    for (long millis : new long[] {DAY, HOUR, DAY + 2, HOUR - 2, 5 * HOUR}) {
+      rows.add(0, 1, millis * MILLI, new byte[Long.BYTES], 0, 0);
+    }
+
+    assertThat(changedMillis(false, () -> changes.onRows(rows.finish())))
+        .containsExactly(
+            List.of(HOUR - 2, HOUR), List.of(5 * HOUR, 5 * HOUR), List.of(DAY, DAY + 2));
+  }
+
+  @Test
   void entriesThatArriveOnlyInAFileTouchItsTimes() {
     List<FileInfo.Span> spans = List.of(new FileInfo.Span(HOUR * MILLI, DAY * MILLI));
     var file = new FileInfo("regions/0/1-1.data", 9, 1, 0, 2, 1, 0, true, DAY * MILLI, spans);
