@@ -262,7 +262,7 @@ public final class StorageNode implements Node {
 
   private void tick() {
     review();
-    workers.files().compactor().fillSlots();
+    workers.files().compactor().tick();
     workers.files().janitor().tick();
     doubts.tick();
     peerCopies.tick();

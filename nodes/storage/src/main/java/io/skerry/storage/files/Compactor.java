@@ -137,11 +137,16 @@ public final class Compactor {
     return region.rewriteTurns().damaged.hindrance(region.data().manifest().files());
   }
 
+  public void tick() {
+    putOff.values().removeIf(Checkpointer::closed);
+    fillSlots();
+  }
+
   /**
    * Starts what it can. While flushes lag, the store's bandwidth is left to them, unless a region
    * has so many files that its reads suffer, or a purge waits for it.
    */
-  public void fillSlots() {
+  private void fillSlots() {
     boolean flushesLag =
         uploader.lags() || services.memory().used() > services.memory().slowLevel();
     int manyFiles = MERGES_PUT_OFF * services.settings().lsm().mergeFiles();
@@ -151,9 +156,7 @@ public final class Compactor {
         rewrite(region, false);
       }
     }
-    if (flushesLag) {
-      putOff.values().removeIf(Checkpointer::closed);
-    } else {
+    if (!flushesLag) {
       putOff
           .reversed()
           .forEach((number, region) -> queue.putFirst(number, queue.getOrDefault(number, region)));

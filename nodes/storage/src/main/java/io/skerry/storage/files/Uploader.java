@@ -147,11 +147,7 @@ public final class Uploader {
   }
 
   private @Nullable Checkpointer leastServed() {
-    queue.removeIf(
-        region -> {
-          region.turn().queued = nextOf(region) != null;
-          return !region.turn().queued;
-        });
+    dropFinished();
     // Retries barely move the clock, so they get more than three slots only if nothing else can use
     // them.
     retrying.removeIf(turn -> turn.running.isEmpty() || turn.failuresInARow == 0);
@@ -161,20 +157,37 @@ public final class Uploader {
     return sound != null ? sound : leastServed(true);
   }
 
+  /** It looks no further than the length at which each region's share of the slots is one. */
+  private void dropFinished() {
+    for (int at = 0; at < Math.min(queue.size(), UploadWindow.SLOTS_MAX); ) {
+      if (nextOf(queue.get(at)) == null) {
+        queue.remove(at).turn().queued = false;
+      } else {
+        at++;
+      }
+    }
+  }
+
   private @Nullable Checkpointer leastServed(boolean evenFailed) {
     Checkpointer best = null;
-    for (Checkpointer region : queue) {
-      Turn turn = region.turn();
-      if (!turn.resting
-          && (evenFailed || turn.failuresInARow == 0)
-          && !(region.publishing()
-              && (turn.slow || region.uploadedCount() >= AHEAD_OF_MANIFEST_MAX))
-          && turn.running.size() < Math.max(1, window.slots() / 2 / queue.size())
-          && (best == null || startOf(turn) < startOf(best.turn()))) {
+    long bestStart = Long.MAX_VALUE;
+    for (int at = 0; at < queue.size() && bestStart > servedBytes; at++) {
+      Checkpointer region = queue.get(at);
+      if (startOf(region.turn()) < bestStart && mayStart(region, evenFailed)) {
         best = region;
+        bestStart = startOf(region.turn());
       }
     }
     return best;
+  }
+
+  private boolean mayStart(Checkpointer region, boolean evenFailed) {
+    Turn turn = region.turn();
+    return !turn.resting
+        && (evenFailed || turn.failuresInARow == 0)
+        && !(region.publishing() && (turn.slow || region.uploadedCount() >= AHEAD_OF_MANIFEST_MAX))
+        && turn.running.size() < Math.max(1, window.slots() / 2 / queue.size())
+        && nextOf(region) != null;
   }
 
   private long startOf(Turn turn) {
