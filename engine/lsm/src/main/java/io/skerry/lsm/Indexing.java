@@ -70,9 +70,7 @@ public final class Indexing {
     files.forEach(file -> listed.add(file.name()));
     Set<String> known = new HashSet<>();
     volumes.forEach(volume -> known.addAll(volume.files()));
-    // To open the volume of an only file would cost as much as to open that.
     files.stream()
-        .filter(_ -> files.size() > 1)
         .filter(file -> !known.contains(file.name()) && opener.isUsable(file.name()))
         .filter(file -> !file.provisional() || !isThin(file))
         .forEach(undescribed::add);
