@@ -63,7 +63,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
           case REPLAY -> 16;
           case FLUSH -> Math.clamp(cores, 4, 8);
           case BACKGROUND -> Math.clamp(cores / 2, 2, 4);
-          case FETCH, UPLOAD, OPEN -> 64;
+          case OPEN -> 32;
+          case FETCH, UPLOAD -> 64;
           // The scans' scheduler decides how many of these run at once.
           case URGENT_QUERY, QUERY, LONG_QUERY -> Integer.MAX_VALUE;
         };

@@ -396,10 +396,11 @@ final class ActiveController implements ControllerNode.Duty {
    * would follow its regions. A log node's work is done better elsewhere, unless most lack CPU.
    */
   private boolean isBusy(Member node) {
-    return regionKeeper.recovery().burdens(node)
-        || (node.role() == Role.STORAGE
-            ? around.liveness().lackedCpu(node.id())
-            : around.liveness().shortOfCpu());
+    var liveness = around.liveness();
+    boolean burdened = regionKeeper.recovery().burdens(node);
+    return node.role() == Role.STORAGE
+        ? (burdened || liveness.lackedCpu(node.id())) && !liveness.stuttersAlone(node.id())
+        : burdened || liveness.shortOfCpu();
   }
 
   private void actSoon() {

@@ -64,6 +64,30 @@ final class LivenessTest {
   }
 
   @Test
+  void aNodeStuttersAloneUnlessItIsStarvedOrManyDoOrItHasStopped() {
+    run(10, "m0", "m1", "m2");
+    stutter(5, "m1", "m2");
+    assertThat(liveness.stuttersAlone("s0")).isFalse();
+    stutter(1, "m1", "m2");
+    assertThat(nodes.stream().map(NodeInfo::id).filter(liveness::stuttersAlone))
+        .containsExactly("s0", "s1", "s2");
+
+    liveness.setStarved(nodes.get(1), true);
+    assertThat(liveness.stuttersAlone("s1")).isFalse();
+    run(10, "m0", "m1", "m2");
+    assertThat(liveness.stuttersAlone("s0")).isFalse();
+    stutter(8, "m2");
+    assertThat(liveness.stuttersAlone("s0")).isFalse();
+  }
+
+  private void stutter(int stops, String... steady) {
+    for (int stop = 0; stop < stops; stop++) {
+      run(6, steady);
+      run(1, "m0", "m1", "m2");
+    }
+  }
+
+  @Test
   void aMomentInWhichFewerAreStarvedCondemnsNobody() {
     run(10, "m0", "m1", "m2");
     for (boolean starved : List.of(true, true, true, false, true)) {

@@ -95,9 +95,13 @@ final class SlowNodesTest {
   }
 
   private void stutter(SimHost node) {
+    stutter(node, 400);
+  }
+
+  private void stutter(SimHost node, int stopMillis) {
     node.pause();
-    cluster.world.after(Duration.ofMillis(400), node::resume);
-    cluster.world.after(Duration.ofMillis(450), () -> stutter(node));
+    cluster.world.after(Duration.ofMillis(stopMillis), node::resume);
+    cluster.world.after(Duration.ofMillis(stopMillis + 50), () -> stutter(node, stopMillis));
   }
 
   private void workInShortTurns(SimHost node) {
@@ -185,6 +189,23 @@ final class SlowNodesTest {
     delayed.add("s1");
     cluster.world.network().delay("s1", TimingMessage.Pong.class, DELAY);
     cluster.await("s1 to be empty", 5_000, () -> cluster.ledBy("s1").isEmpty());
+  }
+
+  @Test
+  void anHeirThatStuttersIsSetAsideThoughItReplays() {
+    start(6);
+    cluster.storage.values().forEach(node -> node.replaysSlowly = true);
+    List<Integer> orphans = cluster.ledBy("s1");
+    cluster.world.host("s1").kill();
+    cluster.run(1_000);
+    String heir =
+        cluster.storage.keySet().stream()
+            .filter(id -> !id.equals("s1") && cluster.ledBy(id).contains(orphans.getFirst()))
+            .findFirst()
+            .orElseThrow();
+    delayed.add(heir);
+    stutter(cluster.world.host(heir), 630);
+    cluster.await(heir + " to be set aside", 10_000, () -> cluster.stateOf(heir).equals("slow"));
   }
 
   @Test

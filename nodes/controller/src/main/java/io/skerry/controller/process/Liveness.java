@@ -37,6 +37,11 @@ public final class Liveness {
   /** Evidence of slowness is this old at most when it is judged. */
   private static final int SHORTAGE_MEMORY_TICKS = 3 * Ticks.PER_SECOND;
 
+  /** A node stutters once it has been silent for longer than this, so many times running. */
+  private static final int STOP_TICKS = Ticks.PER_SECOND / 2;
+
+  private static final int STOPS_OF_STUTTER = 6;
+
   /** The nodes of one role on one machine. They do the same work, so they starve together. */
   private record Crew(String machine, Role role) {}
 
@@ -47,6 +52,11 @@ public final class Liveness {
 
     /** When it was last heard after a missed beat. */
     long resumedAt;
+
+    /** The silences that it has had one after another, and when the last ended. */
+    int stops;
+
+    long stopEndedAt;
 
     long excusedUntil;
     boolean starved;
@@ -103,6 +113,11 @@ public final class Liveness {
     }
     if (ticks.since(pulse.heardAt) > BEAT_TICKS) {
       pulse.resumedAt = ticks.now();
+    }
+    if (ticks.since(pulse.heardAt) > STOP_TICKS) {
+      pulse.stops = pulse.heardAt - pulse.stopEndedAt <= STOP_TICKS ? pulse.stops + 1 : 1;
+      pulse.stopEndedAt = ticks.now();
+      System.err.println("TMPSTOP " + node.id() + " " + pulse.stops + " " + pulse.starved); // TMP
     }
     pulse.heardAt = ticks.now();
     pulse.heardNanos = nowNanos;
@@ -234,6 +249,26 @@ public final class Liveness {
   public boolean lackedCpu(String id) {
     Pulse pulse = pulses.get(id);
     return pulse != null && ticks.since(pulse.shortAt) < SHORTAGE_MEMORY_TICKS;
+  }
+
+  /**
+   * Whether a storage node keeps falling silent though it waits for no core, while most others do
+   * not. No load explains that, since a loop that is only busy still sends its heartbeats.
+   */
+  public boolean stuttersAlone(String id) {
+    Pulse pulse = pulses.get(id);
+    if (pulse == null || pulse.starved || !stutters(pulse)) {
+      return false;
+    }
+    List<Pulse> peers =
+        pulses.values().stream()
+            .filter(peer -> peer.alive && peer.node.role() == Role.STORAGE)
+            .toList();
+    return peers.stream().filter(this::stutters).count() <= Math.ceilDiv(peers.size(), 3);
+  }
+
+  private boolean stutters(Pulse pulse) {
+    return pulse.stops >= STOPS_OF_STUTTER && pulse.heardAt - pulse.stopEndedAt <= STOP_TICKS;
   }
 
   public void tick() {

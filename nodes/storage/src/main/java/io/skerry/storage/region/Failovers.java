@@ -18,10 +18,13 @@ public final class Failovers {
   /** With fewer failovers, vouching would take as long as loading their manifests. */
   private static final int MANY = 3;
 
-  /** With this many, other nodes have as many, and some of them are sure to be a little behind. */
-  private static final int VERY_MANY = 16;
+  /**
+   * After the last claim, the writes that waited come all at once, and other heirs may be a little
+   * behind. They get this long for each region that was under way here, up to a limit.
+   */
+  private static final long GRACE_NANOS_EACH = 4_000_000;
 
-  private static final long OTHERS_NANOS = 500_000_000;
+  private static final long GRACE_NANOS_MAX = 500_000_000;
 
   /** The log's requests for flushes wait for a replay no longer than this. */
   private static final long RECOVERY_NANOS = 10_000_000_000L;
@@ -34,13 +37,14 @@ public final class Failovers {
   private final SequencedSet<Region> recovering = new LinkedHashSet<>();
 
   private int underWay;
+  private int mostUnderWay;
   private long beganNanos;
-  private long othersDoneNanos;
+  private long graceEndNanos;
 
   public Failovers(Loop loop, ActiveGatewayCheck vouching) {
     this.loop = loop;
     this.vouching = vouching;
-    othersDoneNanos = loop.nowNanos();
+    graceEndNanos = loop.nowNanos();
   }
 
   ActiveGatewayCheck vouching() {
@@ -70,10 +74,12 @@ public final class Failovers {
     }
     if (underWay == 0) {
       beganNanos = loop.nowNanos();
+      mostUnderWay = 0;
     }
     underWay += count(next) - count(last);
-    if (underWay >= VERY_MANY && loop.nowNanos() - beganNanos < LONGEST_NANOS) {
-      othersDoneNanos = loop.nowNanos() + OTHERS_NANOS;
+    mostUnderWay = Math.max(mostUnderWay, underWay);
+    if (count(last) > 0 && mostUnderWay >= MANY && loop.nowNanos() - beganNanos < LONGEST_NANOS) {
+      graceEndNanos = loop.nowNanos() + Math.min(GRACE_NANOS_EACH * mostUnderWay, GRACE_NANOS_MAX);
     }
     Invariant.check(underWay >= 0, "no more failovers end than have begun");
   }
@@ -97,14 +103,9 @@ public final class Failovers {
         && region.canReplay();
   }
 
-  /** Whether manifests and tables should wait. */
-  boolean holdUpLoads() {
-    return underWay > 0 && loop.nowNanos() - beganNanos < LONGEST_NANOS;
-  }
-
-  /** Pages also wait for other nodes' claims, which need the log and not the store. */
-  boolean holdUpPages() {
-    return holdUpLoads() || loop.nowNanos() - othersDoneNanos < 0;
+  boolean holdUpReplay() {
+    return (underWay > 0 && loop.nowNanos() - beganNanos < LONGEST_NANOS)
+        || loop.nowNanos() - graceEndNanos < 0;
   }
 
   private static int count(Role role) {

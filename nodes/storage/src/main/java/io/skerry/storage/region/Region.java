@@ -295,13 +295,11 @@ public final class Region {
   }
 
   boolean yieldsToFailovers() {
-    Failovers failovers = workers.failovers();
-    return !(role instanceof Role.Following)
-        && (data.table().isLacking() ? failovers.holdUpLoads() : failovers.holdUpPages());
+    return !(role instanceof Role.Following) && workers.failovers().holdUpReplay();
   }
 
   boolean defersManifest() {
-    return role.mayDeferManifest() && workers.failovers().holdUpLoads();
+    return role.mayDeferManifest() && workers.failovers().holdUpReplay();
   }
 
   /** Neither the store nor this node's disk gives it the manifest or the table. */
