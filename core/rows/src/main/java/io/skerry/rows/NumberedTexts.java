@@ -78,6 +78,13 @@ public final class NumberedTexts {
   /** Interns what {@link #pack} has returned, but for so many of its first texts. */
   public void internPacked(Slice texts, int skipped) {
     var source = new PackedTexts.Source(texts);
+    if (count == 0 && skipped == 0) {
+      // They are distinct, and packed as they would be here.
+      packed.beginWith(texts);
+      while (source.next()) {
+        add(source.text(), hashForNext(source.text()), source.offset());
+      }
+    }
     for (int index = 0; source.next(); index++) {
       if (index >= skipped) {
         intern(source.text(), source);
@@ -98,10 +105,15 @@ public final class NumberedTexts {
   }
 
   private int intern(Slice text, PackedTexts.@Nullable Source source) {
-    boolean unknown = text.equals(UNKNOWN);
-    int hash = unknown ? 0x9E37_79B1 * count : hasher.shortHash(text);
-    int found = unknown ? ABSENT : find(hash, text);
-    return found == ABSENT ? add(text, hash, source) : found;
+    int hash = hashForNext(text);
+    int found = text.equals(UNKNOWN) ? ABSENT : find(hash, text);
+    return found == ABSENT
+        ? add(text, hash, source == null ? packed.append(text) : packed.append(source))
+        : found;
+  }
+
+  private int hashForNext(Slice text) {
+    return text.equals(UNKNOWN) ? 0x9E37_79B1 * count : hasher.shortHash(text);
   }
 
   /**
@@ -254,13 +266,12 @@ public final class NumberedTexts {
     return ABSENT;
   }
 
-  private int add(Slice text, int hash, PackedTexts.@Nullable Source source) {
+  private int add(Slice text, int hash, int offset) {
     Invariant.check(count < NUMBER_MASK, "a full table takes no more texts");
     if (count == entries.length) {
       long[] full = entries;
       entries = Arrays.copyOf(full, count + 4 + count / 8);
     }
-    int offset = source == null ? packed.append(text) : packed.append(source);
     entries[count] = (long) hash << Integer.SIZE | offset;
     if (mayBeKey(count) && ReplicaMarks.seriesOf(text).length() < text.length()) {
       int word = count >>> 6;

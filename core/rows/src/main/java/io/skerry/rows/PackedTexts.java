@@ -1,5 +1,6 @@
 package io.skerry.rows;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
@@ -62,10 +63,25 @@ public final class PackedTexts {
       return end > start;
     }
 
+    int offset() {
+      return start;
+    }
+
     /** Valid until the next. */
     Slice text() {
       return text.slice();
     }
+  }
+
+  /**
+   * Takes what another's {@link #all} has returned, at the same offsets. A later text spells out
+   * those labels once more.
+   */
+  void beginWith(Slice all) {
+    Invariant.check(size == 0, "references hold only at their own offsets");
+    reserve(all.length());
+    System.arraycopy(all.array(), all.offset(), bytes, 0, all.length());
+    size = all.length();
   }
 
   /** Returns the text's offset. */

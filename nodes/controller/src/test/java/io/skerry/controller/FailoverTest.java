@@ -42,6 +42,17 @@ class FailoverTest {
   }
 
   @Test
+  void anEmptyNodeInheritsLittleMoreThanItsShare() {
+    var cluster = ModelCluster.running(2, 240, 4, STILL);
+    cluster.addStorage(1);
+    cluster.run(3_000);
+    assertThat(cluster.ledBy("s5")).isEmpty();
+    cluster.world.host("s2").kill();
+    cluster.awaitServed(2_000);
+    assertThat(cluster.ledBy("s5")).hasSizeBetween(15, 19);
+  }
+
+  @Test
   void listsNoFailoverAsUnderWayToADeadNode() {
     var cluster = ModelCluster.running(2, 4, 2, STILL);
     cluster.world.host("s2").pause();

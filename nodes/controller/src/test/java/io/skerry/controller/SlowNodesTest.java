@@ -192,6 +192,22 @@ final class SlowNodesTest {
   }
 
   @Test
+  void aSlowNodeKeepsItsRegionsUntilTheStoreIsBack() {
+    start(6);
+    List<Integer> regions = cluster.ledBy("s1");
+    cluster.storage.keySet().forEach(node -> cluster.world.store().cutOff(node, true));
+    cluster.storage.get("s6").backlogged = true;
+    cluster.await("the outage to show", 5_000, () -> cluster.stateOf("s6").equals("sick"));
+    delay(1);
+    cluster.run(8_000);
+    assertThat(cluster.ledBy("s1")).isEqualTo(regions);
+
+    cluster.storage.keySet().forEach(node -> cluster.world.store().cutOff(node, false));
+    cluster.storage.get("s6").backlogged = false;
+    cluster.await("s1 to be empty", 15_000, () -> cluster.ledBy("s1").isEmpty());
+  }
+
+  @Test
   void anHeirThatStuttersIsSetAsideThoughItReplays() {
     start(6);
     cluster.storage.values().forEach(node -> node.replaysSlowly = true);

@@ -15,38 +15,62 @@ public final class Recovery {
   /** A replay that never ends must not stop balancing, or hide a slow machine. */
   private static final int LONGEST_TICKS = 30 * Ticks.PER_SECOND;
 
+  /** An heir may always have so many replays, and otherwise this much of an even share. */
+  private static final int REPLAYS_ALWAYS = 8;
+
+  private static final double SHARE_MAX = 1.25;
+
+  private record Replay(Member heir, long beganAt) {}
+
   private final Ticks ticks;
   private final Roster roster;
-  private final Map<Region, Long> beganAt = new HashMap<>();
+  private final Map<Region, Replay> replays = new HashMap<>();
+  private final Map<Member, Integer> counts = new HashMap<>();
 
   Recovery(Ticks ticks, Roster roster) {
     this.ticks = ticks;
     this.roster = roster;
   }
 
-  void add(Region region) {
-    beganAt.put(region, ticks.now());
+  void add(Region region, Member heir) {
+    Replay earlier = replays.put(region, new Replay(heir, ticks.now()));
+    if (earlier != null) {
+      counts.merge(earlier.heir, -1, Integer::sum);
+    }
+    counts.merge(heir, 1, Integer::sum);
+  }
+
+  /**
+   * Whether a node may be given one more replay, when so many nodes share them. By load alone an
+   * empty node would get them all, and every shuffled write and wide read would wait for that one.
+   * The balancer fills it later, by moves. At least one of the nodes always may.
+   */
+  boolean hasRoomOn(Member node, int heirs) {
+    return counts.getOrDefault(node, 0)
+        < Math.max(REPLAYS_ALWAYS, SHARE_MAX * (replays.size() + 1) / heirs);
   }
 
   void tick() {
-    beganAt
+    replays
         .entrySet()
         .removeIf(
             entry -> {
               Region region = entry.getKey();
               return region.retired
-                  || ticks.since(entry.getValue()) > LONGEST_TICKS
+                  || ticks.since(entry.getValue().beganAt) > LONGEST_TICKS
                   || heir(region).hasReplayed(region.id);
             });
+    counts.clear();
+    replays.values().forEach(replay -> counts.merge(replay.heir, 1, Integer::sum));
   }
 
   public boolean underWay() {
-    return !beganAt.isEmpty();
+    return !replays.isEmpty();
   }
 
   /** Whether any node on this one's machine is replaying such a region. */
   public boolean burdens(Member node) {
-    return beganAt.keySet().stream()
+    return replays.keySet().stream()
         .filter(region -> !region.retired)
         .anyMatch(region -> heir(region).address().host().equals(node.address().host()));
   }

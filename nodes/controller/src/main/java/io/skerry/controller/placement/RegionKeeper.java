@@ -164,7 +164,9 @@ public final class RegionKeeper {
       failOver(region, gathering ? null : heir(region, placer), Reason.FAILOVER);
     } else if (relief != null) {
       moves.failOver(region, relief, Reason.FAILOVER);
-    } else if (leader.relieved() && !placer.nodes().isEmpty()) {
+    } else if (leader.relieved()
+        && !placer.nodes().isEmpty()
+        && !isBestOffWith(region, leader, placer)) {
       // There is no catching up first. A sick node may be full and cannot flush to shorten a
       // replay,
       // and a slow one holds up every shuffled write meanwhile.
@@ -216,16 +218,26 @@ public final class RegionKeeper {
       wanting.add(region.id);
     } else {
       moves.failOver(region, heir, reason);
-      recovery.add(region);
+      recovery.add(region, heir);
     }
   }
 
-  private static @Nullable Member wellHeir(Region region, Placer placer) {
-    Member follower =
-        region.placement.followers().isEmpty()
-            ? null
-            : placer.leaderFor(region, node -> follows(node, region));
-    return follower != null ? follower : placer.leaderFor(region, _ -> true);
+  private @Nullable Member wellHeir(Region region, Placer placer) {
+    Member follower = followingHeir(region, placer);
+    return follower != null
+        ? follower
+        : placer.leaderFor(region, node -> recovery.hasRoomOn(node, placer.nodes().size()));
+  }
+
+  private static @Nullable Member followingHeir(Region region, Placer placer) {
+    return region.placement.followers().isEmpty()
+        ? null
+        : placer.leaderFor(region, node -> follows(node, region));
+  }
+
+  /** A leader that is only slow still answers reads, which no heir could without the store. */
+  private boolean isBestOffWith(Region region, Member leader, Placer placer) {
+    return storeAway && !leader.health.relieved() && followingHeir(region, placer) == null;
   }
 
   /** Left to themselves, the regions of a dead node can stay together through many failovers. */

@@ -117,7 +117,6 @@ public final class Liveness {
     if (ticks.since(pulse.heardAt) > STOP_TICKS) {
       pulse.stops = pulse.heardAt - pulse.stopEndedAt <= STOP_TICKS ? pulse.stops + 1 : 1;
       pulse.stopEndedAt = ticks.now();
-      System.err.println("TMPSTOP " + node.id() + " " + pulse.stops + " " + pulse.starved); // TMP
     }
     pulse.heardAt = ticks.now();
     pulse.heardNanos = nowNanos;
@@ -253,7 +252,7 @@ public final class Liveness {
 
   /**
    * Whether a storage node keeps falling silent though it waits for no core, while most others do
-   * not. No load explains that, since a loop that is only busy still sends its heartbeats.
+   * not. No replay explains that, since a loop that is only busy still sends its heartbeats.
    */
   public boolean stuttersAlone(String id) {
     Pulse pulse = pulses.get(id);
