@@ -43,8 +43,11 @@ class FailoverTest {
 
   @Test
   void anEmptyNodeInheritsLittleMoreThanItsShare() {
-    var cluster = ModelCluster.running(2, 240, 4, STILL);
-    cluster.addStorage(1);
+    var cluster = ModelCluster.running(2, 240, 5, STILL);
+    cluster.world.host("s5").kill();
+    cluster.awaitServed(2_000);
+    cluster.run(10_000);
+    cluster.start(cluster.world.host("s5"));
     cluster.run(3_000);
     assertThat(cluster.ledBy("s5")).isEmpty();
     cluster.world.host("s2").kill();
