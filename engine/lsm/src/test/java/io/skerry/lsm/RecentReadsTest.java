@@ -565,7 +565,9 @@ final class RecentReadsTest {
         new PromQl());
 
     assertShows(
-        model, view(), ALL.and(List.of(new Matcher(Matcher.Type.REGEX, "device", "d100|d9900"))));
+        model,
+        view(),
+        ALL.and(List.of(new Matcher(Matcher.Type.REGEX, "device", "d100|d9900|d69900"))));
     assertThat(fixtures.metrics.value("skerry_storage_wide_scans_total", "outcome", "served"))
         .isEqualTo(4);
   }
@@ -605,6 +607,21 @@ final class RecentReadsTest {
     live = new WriteBuffer(table, 0, new Spellings());
     write(model, labels(1), 3);
     write(model, labels(0), 0);
+    assertShows(model, view(), ALL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ofTwoStreamsWithASeriesLatestTimeTheLastWriteShows(boolean endsAlone) {
+    Model model = new Model();
+    var batch = new BatchBuilder();
+    put(batch, model, labels(0), List.of("a"), 5, 1L);
+    put(batch, model, labels(0), List.of("a", "b"), 5, 2L, 0L);
+    if (endsAlone) {
+      put(batch, model, labels(0), List.of("a"), 5, 3L);
+    }
+    live.append(batch.build());
+
     assertShows(model, view(), ALL);
   }
 

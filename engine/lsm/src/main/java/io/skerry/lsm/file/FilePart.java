@@ -16,7 +16,6 @@ final class FilePart implements MetricPart {
   private static final int CHUNKS_BEFORE_RUN = 64;
 
   private final MetricSeries series;
-  private final @Nullable LastPoints lastPoints;
   private final Slice metric;
   private final long minNanos;
   private final long maxNanos;
@@ -26,6 +25,9 @@ final class FilePart implements MetricPart {
 
   /** They may be let go at any time, as those of a {@link FileScan}. */
   private volatile @Nullable Readers readers;
+
+  /** So may these. */
+  private volatile @Nullable LastPoints lastPoints;
 
   private final Column decoded = new Column(false);
 
@@ -46,7 +48,10 @@ final class FilePart implements MetricPart {
     instantNanos = Math.min(range.firstInstantNanos(), maxNanos);
     this.opener = opener;
     this.guard = guard;
-    guard.reserve(series.heapBytes() + (lastPoints == null ? 0 : lastPoints.heapBytes()));
+    guard.reserve(series.heapBytes());
+    if (lastPoints != null) {
+      guard.hold(0, lastPoints.heapBytes(), () -> this.lastPoints = null);
+    }
   }
 
   @Override
@@ -102,7 +107,8 @@ final class FilePart implements MetricPart {
 
   @Override
   public void readBack(int entry, RecentFloats into) {
-    if (lastPoints == null || !lastPoints.tryReadBack(entry, maxNanos, into)) {
+    LastPoints kept = lastPoints;
+    if (kept == null || !kept.tryReadBack(entry, maxNanos, into)) {
       decodeBack(entry, into);
     }
   }

@@ -9,6 +9,7 @@ import io.skerry.lsm.scan.KeyTable;
 import io.skerry.lsm.scan.MetricPart;
 import io.skerry.lsm.scan.PartOutline;
 import io.skerry.series.ScanGuard;
+import io.skerry.series.ScanScope;
 import io.skerry.series.Selection;
 import java.util.Arrays;
 import java.util.List;
@@ -152,8 +153,10 @@ public final class MetricLists {
       } else if (!isWide || !memory.hasRoomToSpare()) {
         return null;
       }
-      var part = new FilePart(series, null, metric, LastPoints.rangeFor(range), opener, guard);
-      points = LastPoints.read(part, series, range, guard);
+      try (var scope = new ScanScope(guard)) {
+        var part = new FilePart(series, null, metric, LastPoints.rangeFor(range), opener, scope);
+        points = LastPoints.read(part, series, range, scope);
+      }
       ends.put(metric, points, points.heapBytes(), Worth.MIDDLE, range.maxNanos());
       return points;
     }

@@ -45,17 +45,48 @@ final class StepBlockTest {
           random.nextBoolean() ? ends.stepMillis() : random.nextInt(1 << random.nextInt(12));
       RangeFunction function = RangeFunction.values()[round % RangeFunction.values().length];
       var call = new RangeCall(function, ends, ends, Math.max(1, range), half, half);
-      double[] out = new double[ends.count()];
-
-      call.evaluate(samples, new Window(), out, ScanGuard.NONE);
-
-      assertThat(Arrays.stream(out).mapToLong(StepBlockTest::bits).toArray())
-          .as("%s", call)
-          .isEqualTo(
-              IntStream.range(0, out.length)
-                  .mapToLong(step -> bits(alone(call, samples, step)))
-                  .toArray());
+      assertEachStepIsAsAlone(call, samples, new Window());
     }
+  }
+
+  /** These skip the blocks. One window serves them all, as it does in a scan. */
+  @Test
+  void shortSeriesGiveTheSameBits() {
+    Scalars half = Scalars.of(0.5);
+    var window = new Window();
+    long[] nanos = {};
+    for (int round = 0; round < 6000; round++) {
+      if (random.nextBoolean()) {
+        nanos =
+            random
+                .longs(random.nextInt(12), -20, 20)
+                .map(millis -> millis * 1_000_000 + random.nextInt(-1, 2))
+                .sorted()
+                .distinct()
+                .toArray();
+      }
+      int steps = random.nextBoolean() ? 1 : 1 + random.nextInt(8);
+      Grid ends = new Grid(random.nextInt(-20, 20), random.nextInt(4), steps);
+      RangeFunction function =
+          round % 4 == 0
+              ? RangeFunction.LATEST
+              : RangeFunction.values()[random.nextInt(RangeFunction.values().length)];
+      var call = new RangeCall(function, ends, ends, random.nextInt(1, 30), half, half);
+      assertEachStepIsAsAlone(call, new Samples().wrap(nanos, values(nanos.length)), window);
+    }
+  }
+
+  private static void assertEachStepIsAsAlone(RangeCall call, Samples samples, Window window) {
+    double[] out = new double[call.ends().count()];
+
+    call.evaluate(samples, window, out, ScanGuard.NONE);
+
+    assertThat(Arrays.stream(out).mapToLong(StepBlockTest::bits).toArray())
+        .as("%s", call)
+        .isEqualTo(
+            IntStream.range(0, out.length)
+                .mapToLong(step -> bits(alone(call, samples, step)))
+                .toArray());
   }
 
   @Test
