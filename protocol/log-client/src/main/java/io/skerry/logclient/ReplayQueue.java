@@ -245,7 +245,11 @@ final class ReplayQueue {
       free.remove(leader);
       free.addFirst(leader);
     }
-    free.removeIf(node -> busy.get(node) instanceof Source source && !source.open);
+    free.removeIf(
+        node -> {
+          Source source = busy.get(node);
+          return source != null && !source.open;
+        });
     return free;
   }
 
