@@ -415,3 +415,11 @@ Keeping only pages that are used twice would copy less still. That was not built
 - **An empty node inherited whole failovers.** A slow node's 76 regions all went to one that had been up for 3 s, which replayed them for 28 s. Writes got 503 and 504 meanwhile. The zone's loss then gave 116 regions to the slow node itself, a second after it was cleared. It had not finished when the zone returned.
 - **Setting a slow node aside is a failover, so it needs the store.** Once it came 2 s before the outage, and 20 to 45 rules a second failed until the store was back. Once it came during the outage, and 53 regions that were being served could not be read.
 - **Default gateways paused for 150 to 430 ms** each time that their heaps grew.
+
+## The ninth run
+
+An heir's share is now capped, a slow node keeps its regions while the store is away, and scans are cheaper again. The aims are for the whole day on separate machines, so this run takes 30 minutes and all the faults:
+
+1. What does the calm day cost, early and late, and how long are its waits?
+2. Which faults stay within their aims, and what sets the waits of the others?
+3. Do writes and rules outlast ten minutes without the store?
