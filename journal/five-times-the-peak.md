@@ -29,7 +29,7 @@ The benchmark had two flaws of its own. Its live writers began at the same insta
 The first row was measured before that change. It also shaped what left a log node's port, so the peak could change twofold with the leader: one run showed 41% of a peak that it never had during its flood.
 That may be part of the fourth row's 66% too. Both of that row's runs had the old shaping, with which lines had 87 and 93%.
 
-[The manual](../docs/benchmarks.md#live-writes-beside-back-fill) has the results. These shorter floods, of 15 s, had only the first and fourth changes:
+[The figures of 0.8.0](figures-of-0.8.0.md#live-writes-beside-back-fill) have the results. These shorter floods, of 15 s, had only the first and fourth changes:
 
 | What is short | Protocol | Sent, times the peak | Large live writes stored | p99, s | Goodput |
 | --- | --- | --: | --: | --: | --: |

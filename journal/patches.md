@@ -73,7 +73,7 @@ What is left is about two GETs a file, with a month in about three. The larger r
 
 ## The runs at 1b8a6bb3
 
-The [manual](../docs/benchmarks.md#years-of-history) has the figures at 3.06G points. As shares of the peer's time, in three runs:
+[Another page](figures-of-0.8.0.md#years-of-history) has the figures at 3.06G points. As shares of the peer's time, in three runs:
 
 | A year of | Share | Half? |
 | --- | --- | --- |

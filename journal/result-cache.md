@@ -72,7 +72,7 @@ All on cores of their own, on a machine that was busy otherwise. The history has
 | A site, hourly | 41, 113 | 10, 13 | 11, 13 |
 | A meter, hourly | 15, 29 | 11, 20 | 10, 14 |
 
-[The benchmarks](../docs/benchmarks.md#years-of-history) have the same at 3G points.
+[Later runs](figures-of-0.8.0.md#years-of-history) have the same at 3G points.
 
 `tools/bench/year-boards`, three runs, in median milliseconds. Asking for the first time, which fills the cache, took a median of 8% longer than going without.
 
