@@ -280,7 +280,7 @@ public final class Column {
 
   /** The same for a stored value. Neighbours' tags differ at random, so it has no branch. */
   public static double floatOf(int tag, long number) {
-    long isRaw = ((tag ^ Values.DOUBLE) - 1) >> 31;
+    long isRaw = ((tag ^ Values.DOUBLE) - 1L) >> 63;
     long quotient = Double.doubleToRawLongBits(number / DIVISORS[tag & (DIVISORS.length - 1)]);
     return Double.longBitsToDouble((number & isRaw) | (quotient & ~isRaw));
   }

@@ -75,6 +75,7 @@ public final class Window {
   }
 
   /** The arrays are mostly the same as before, and storing a reference costs more than a test. */
+  @SuppressWarnings("ReferenceEquality")
   void over(Samples samples) {
     if (nanos != samples.nanos || values != samples.values) {
       nanos = samples.nanos;
