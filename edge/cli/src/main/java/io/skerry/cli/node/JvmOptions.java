@@ -63,13 +63,6 @@ public final class JvmOptions {
   private static final List<String> G1_LEAN =
       List.of("-XX:MinHeapFreeRatio=10", "-XX:-G1UseAdaptiveIHOP");
 
-  /**
-   * Every shuffled write waits for a storage node's pause, which is mostly copying. So each takes
-   * few old regions, and has room for what dies soon after it: see journal/tail-by-phases.md.
-   */
-  private static final List<String> G1_SHORT_PAUSES =
-      List.of("-XX:G1MixedGCCountTarget=32", "-XX:SurvivorRatio=3");
-
   /** Such a heap is marked once this much of its usual size is old. */
   private static final int MARKED_PERCENT = 70;
 
@@ -279,7 +272,6 @@ public final class JvmOptions {
     if (!isCollectorChosen()) {
       options.addAll(small ? List.of("-XX:+UseSerialGC") : G1);
       options.addAll(lean && !small ? leanOptions(usualBytes, firstMib * MIB) : List.of());
-      options.addAll(pagesAhead && !small ? G1_SHORT_PAUSES : List.of());
       // Long pauses there are waits for a core, and no reason to enlarge the heap.
       options.addAll(crowded && !small ? List.of("-XX:GCTimeRatio=1") : List.of());
       // What outlives two collections lives long, or one if the young generation is large.
@@ -357,11 +349,7 @@ public final class JvmOptions {
     long wanted =
         switch (role.role()) {
           case STORAGE ->
-              switch (machine) {
-                case CROWDED -> 40 * MIB;
-                case SHARED -> 96 * MIB;
-                case OWN -> Math.max(128 * MIB, heapBytes(role) / 12);
-              };
+              machine == Machine.CROWDED ? 40 * MIB : Math.max(128 * MIB, heapBytes(role) / 12);
           case GATEWAY -> 256 * MIB;
           case LOG -> 128 * MIB;
           case CONTROLLER -> 32 * MIB;
