@@ -137,6 +137,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Starting without the store](starting-without-the-store.md)
 - [Whom a hot region holds back, and how long an outage may last](whom-to-hold-back.md)
 - [What flushes cost with 12,000 regions](cost-of-flushes.md)
+- [12,000 regions on three nodes](many-small-regions.md)
 - [A flood that light writers do not notice](floods.md)
 - [Floods, new leaders, and a link that carries one object at a time](floods-and-new-leaders.md)
 - [A simpler control of the write buffer lost](simpler-write-buffer.md)
