@@ -56,7 +56,7 @@ public record LsmSettings(
    * mergeFiles}. Regions flush at one pace, and would otherwise all merge in the same minute.
    */
   LsmSettings staggeredFor(int region) {
-    int eighthsFewer = region * 0x9E3779B9 >>> 30;
+    int eighthsFewer = (region * 0x9E3779B9) >>> 30;
     int files = mergeFiles - mergeFiles / 8 * eighthsFewer;
     return new LsmSettings(memoryCacheBytes, diskCacheBytes, day, files, mergeHeapBytes);
   }

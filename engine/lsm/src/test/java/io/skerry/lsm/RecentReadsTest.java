@@ -522,7 +522,7 @@ final class RecentReadsTest {
     Model model = new Model();
     for (int round = 1; round <= 10; round++) {
       for (int device = 0; device < 100; device++) {
-        write(model, labels(device), 8 * round * second + MILLI * device);
+        write(model, labels(device), 8L * round * second + MILLI * device);
       }
     }
     flush();

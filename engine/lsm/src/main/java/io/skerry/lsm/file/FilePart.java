@@ -77,7 +77,8 @@ final class FilePart implements MetricPart {
       byte tag = series.lastTag(entry);
       if (lastNanos < minNanos) {
         continue;
-      } else if (lastNanos <= maxNanos && tag >= 0) {
+      }
+      if (lastNanos <= maxNanos && tag >= 0) {
         into.offer(series.keys[entry], lastNanos, tag, series.lastNumber(entry));
       } else {
         int last = decodeLatest(entry);

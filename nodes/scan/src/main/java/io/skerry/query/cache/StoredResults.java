@@ -130,7 +130,7 @@ public record StoredResults(Basis basis, String release, long clockMillis, List<
 
   /** The points that each of its bytes would save an heir, if it is asked for again. */
   private static double worthOf(Entry entry, long nowNanos) {
-    double chance = WATCHED_NANOS / Math.max(WATCHED_NANOS, nowNanos - entry.madeNanos);
+    double chance = WATCHED_NANOS / Math.max(WATCHED_NANOS, (double) (nowNanos - entry.madeNanos));
     return chance * (entry.stepPoints + 1) * entry.question.times.count() / entry.heapBytes;
   }
 
