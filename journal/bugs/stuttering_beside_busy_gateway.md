@@ -8,4 +8,6 @@ Found by [reading the new rule for a lack of CPU](../tests-for-0.9.0.md#the-guar
 
 **Why it stays.** [No line was found](../slow-nodes.md#what-a-lack-of-cpu-cannot-explain) between a stop and the stalls of a healthy node that lacks CPU.
 
+[The rule for heirs](stuttering_heir_not_set_aside.md) was tried here too, and set the node aside in 4 s. But it also set aside the node of `SlowNodesTest.aLackOfCpuThatAllShareMovesNoRegion`, whose loop waits for threads that get no core.
+
 **Test.** The script of this name.

@@ -1,10 +1,14 @@
-# Open: `stuttering_heir_not_set_aside`
+# An heir that stuttered was not set aside
 
-It was admitted or suspected, and shown on real processes by an independent test. No fix was built: [the measurements](../slow-nodes.md#what-a-lack-of-cpu-cannot-explain) show no line between its stops and the stalls of a healthy heir that is short of CPU, and setting those aside feeds the recovery with more replays. [Its script](../../testing/known-bugs/scripts/stuttering_heir_not_set_aside.py) says:
+Shown on real processes by an independent test, with [this script](../../testing/known-bugs/scripts/fixed/stuttering_heir_not_set_aside.py).
 
-A storage node that stutters while it takes over a dead node's region is not set aside until that is done, or 30 s have passed.
+**How it showed.** A storage node stopped for 630 ms of each 700 while it took over a dead node's region. The controller excused it until that was done, or 30 s had passed. Writes to its other regions waited all that time.
 
-Promised (P8): a stuttering storage node is set aside within 10 s.
-Happens: the controller excuses it, and writes to the regions that it already led wait for it all that time.
-To make the takeover last whatever the machine's speed, the store holds back reads of that one region's manifests.
-In the control the store does not, and the same node begins to stutter once the takeover is done.
+**Cause.** A replay excused every late answer, since [pings show no line](../slow-nodes.md#what-a-lack-of-cpu-cannot-explain) between a stop and the stalls of a healthy heir.
+
+**Fix.** Heartbeats show one. The excuse ends once a node has been silent for over half a second six times running, if it says that it waits for no core, and at most a third of the storage nodes do the same. The gateways must still find it slow.
+In one run, heirs of 1,000 regions each on saturated cores had 22 such silences. At most two came in a row, and with all but one the node said that it was starved.
+
+**Left.** Shorter stops are still excused for up to 30 s. So are all stops in a general lack of CPU.
+
+**Tests.** `SlowNodesTest.anHeirThatStuttersIsSetAsideThoughItReplays`, and `LivenessTest`.
