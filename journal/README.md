@@ -126,6 +126,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [A move has no step-down](moves-without-step-down.md)
 - [What moves cost other writes](moves-and-the-tail.md)
 - [A new leader takes writes before it has replayed](writes-before-replay.md)
+- [What an heir waits for](heirs.md)
 - [Splitting regions](splitting.md) (superseded in part)
 - [Rows without partition labels](rows-without-partition-labels.md)
 - [The write buffer: rows in arrival order, not chunks by series](write-buffer.md) (superseded in part)
