@@ -44,6 +44,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Packing rows on the parsing threads](packing-on-parsers.md) (superseded in part)
 - [One numbering, from the gateway to the log](one-numbering.md)
 - [Keys' numbers when a gateway is behind](numbers-under-a-backlog.md)
+- [Memory for a gateway's numbers](memory-for-numbers.md)
 - [What a sample of remote write costs a gateway](cost-of-a-sample.md)
 - [Where a write waits](where-a-write-waits.md)
 - [The slowest writes on 150 nodes](slowest-writes.md)

@@ -134,3 +134,24 @@ A sample allocates 322 bytes where it took 267, of which 204 are the body. Zeroi
 | Rows staged as they are parsed, with no `RoutedRows` | Not built. Nearly every request has a new key or a moving region, so both forms would stay. Columns, which remove most of the same work, gave 3% |
 
 **Wrong guesses.** That instructions were the cost, in the loop and in adding rows: three changes that removed many gave 0 to 3%. And that the arrays' lengths made searches slow.
+
+## A third look
+
+A calm national gateway took 1.1 cores for 1.7M points a second, against a limit of 0.27. **A sample still takes about 420 ns before the loop, and the aim of 280 is missed.**
+
+| Thousandths of a core, at 7cf5fdc7 | |
+| --- | --: |
+| Snappy | 105 |
+| The rest of parsing and packing remote write. Of all look-ups, lines' included, 74 | 175 |
+| Inflating, parsing and packing lines | 118 |
+| The rest of the HTTP threads: the kernel, waking and handlers | 172 |
+| The loop: ticks; receipts; messages of reads; polling, sockets and the rest | 64; 21; 50; 82 |
+| Reads' own threads | 110 |
+| The witness file's thread | 35 |
+
+Nothing in the source stood out that the two rounds above had not tried. The one large gain was in [how the JVM compiles it](trained-code.md).
+
+| Tried or weighed | Result |
+| --- | --- |
+| Keep libdeflate's state from one body to the next | 155 and 152 ns a point became 150 and 150. That is a thousandth of a gateway, for native memory to look after. Dropped |
+| Keep the witness file open | Opening it is 0.7% of a gateway. Not measured, and dropped: a file that someone deleted would stay lost until a restart |

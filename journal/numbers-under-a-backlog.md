@@ -34,3 +34,33 @@ On the national day a restarted gateway's loop then ran for 0.66 of the time, an
 ## Checks
 
 `PackingTest` replaces tables at random while jobs are slow. The three planted bugs of a gateway's numbers were caught again, within the first 22 seeds that were run for each.
+
+## A start with no numbers
+
+The fifth national run refused 1,449 writes at its gateways' restarts, and 13,500 at its cold start. A later run, at 7cf5fdc7, profiled both.
+
+**The restart refused nothing.** The gateway was ready after 8 s. Its loop was 52 to 76% busy for 10 s, and writes' p99 was 344 ms meanwhile. That is one restart, before the changes below.
+
+**The cold start refused 24,000 writes, and gateways were not the limit.** They took 0.9 of their five cores.
+
+| Seconds | M points a second | MB a second to storage nodes; into the log | What was full |
+| --- | --: | --- | --- |
+| 10 to 50 | 2 to 3 | 100 to 140; 160 to 210 | The log's machines, at 1.5 of 2 cores. Commits took 1 to 3 s, so gateways held regions to be stalled |
+| 60 to 80 | 17 to 20 | 630; 165 | Storage loops, 90% busy with spelled keys while the backlog drained |
+
+A new key is logged in full, and twice, so that a lost entry costs no later rows. The 40M keys came to about 7 GB, which is 40 s of that log. **So an empty cluster that meets the whole fleet at once still refuses writes.**
+Compressing an entry's definitions might shorten that to a third. It needs a new form of entry, and new charges for the memory of replays, and was not built.
+
+A key that has no number was made cheaper all the same (9a5a976c). `GatewayCost -Dcold=true` never finds a key, and `TakeTurns` ran three builds in one JVM. This is one run on busy cores, and each row adds to the one above.
+
+| | A shuffled sample: parser; packer, ns | Whole scrapes | The loops' cores | In all, cores |
+| --- | --- | --- | --: | --: |
+| Before | 1,150; 255 | 985; 198 | 1.57 | 4.72 |
+| A search ends at a free slot among its first three, and the packer does not repeat one that the parser has just lost | 1,103; 115 | 936; 36 | 1.59 | 4.34 |
+| A loose run's first numbers are in its head, and the loop no longer fetches its schema | 1,130; 111 | 987; 41 | 1.50 | 4.32 |
+
+| Not built | Why not |
+| --- | --- |
+| Numbers are saved at a stop, and checked by their prefixes as after a move | It helps neither after a crash nor in a pod, and the restart already refuses nothing |
+| A starting gateway copies another's numbers | It needs their secret seed, and 1.6 GB over the network |
+| A gateway fails `/ready` while it is starved | One whose host took half its cores stayed ready, and refused 200 to 370 writes a second for five minutes. But under a real overload all would leave the load balancer together |

@@ -33,7 +33,8 @@ Two or three gateways of one cluster each had their own options, and equal share
 
 `MaxTrivialSize` exempts small methods from both rules. The ratio lets a call that is made once in fifty count as hot.
 
-**The chosen options take 9 to 15% off a gateway.** Their price is a third more compiling, so a gateway that [restarts beside another](gateway-warm-up.md) opens a few seconds later. The larger sizes would pass its 20 s.
+**The chosen options take 9 to 15% off a gateway.** Their price is a third more compiling, so a gateway that [restarts beside another](gateway-warm-up.md) may open a few seconds later. The larger sizes would pass its 20 s.
+On four busy cores it opened after 29 and 25 s, against 31 and 22 without them. The longest waits of its first second were 96 and 108 ms, against 153 and 116.
 The small fleet was meant to give profiles of known keys. The cold training cluster took 2 s to answer it, so those came too late.
 
 ## Storage nodes with no trained profiles
@@ -47,6 +48,21 @@ Three storage nodes shared 0.04 of the national day, in one run on a busy machin
 | `-XX:-AOTReplayTraining` | 325, 317, 346 | 44, 30, 20 |
 
 So a node that lives long might save a further 6% without the profiles. That is little more than the windows differ, and it would start more slowly, so they stay.
+
+## The other roles
+
+Two storage nodes and two followers of the log shared 0.13 of the day, one of each with the options. A second run swapped them. Figures are thousandths of a core, over 80 s from second 70.
+
+| | Without | With |
+| --- | --- | --- |
+| A storage node's loop | 141, 132 | 125, 117 |
+| Its scans | 134, 117 | 130, 109 |
+| Its optimizing compiler | 23, 23 | 36, 25 |
+| A log node's loop | 64, 60 | 56, 53 |
+| The loop of a storage node with a crowded machine's options, with `MaxTrivialSize=35` alone, on a tenth of the day | 104, 99 | 99, 97 |
+
+So loops gain 11 to 12%, and every role has the options but a crowded machine's storage nodes. Their gain is within the noise, and 150 compilers share that machine's cores.
+The training keeps the JVM's own values, as it had in these runs. All of them compiled before the load. Storage and log nodes that are started by themselves do not, and were not measured.
 
 ## Wrong guess
 
