@@ -188,6 +188,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [A write buffer in columns, and scans by key numbers](buffer-in-columns.md)
 - [What a point costs after its commit](after-the-commit.md)
 - [Lists that fit, and ranges read from the newest write back](lists-that-fit.md)
+- [Scans in the order of keys, and files' ends decoded once](scans-in-key-order.md)
 - [Reads from the page cache](reads-from-the-page-cache.md)
 - [Joins, and queries that do not fit](joins.md)
 - [Local days and calendar months](calendar-steps.md)

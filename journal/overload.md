@@ -120,7 +120,7 @@ Scan threads run at nice 10 and yield their cores every millisecond, so that the
 `--query-parallelism` threads of its own, until it proves long. In every queue, a sender's reads that name a site take turns with its other reads.
 
 Of the short and of the long, six more are admitted than there are threads, and fewer long ones if memory is short. The rest queue by
-[rank](../docs/querying.md#overload), and hold nothing meanwhile. A scan that outranks all those admitted begins at once. A scan whose first keys show that it will be long is treated as long from then on, but is
+[rank](../docs/querying.md#overload), and hold nothing meanwhile. Scans of a lower rank [take no place](tail-of-reads.md#panels-held-the-places-of-rules) from a higher one. A scan whose first keys show that it will be long is treated as long from then on, but is
 first tried up to the short size in a queue of its own. Files that are not cached are fetched 64 at a time and by rank, while other scans run. A query
 stops on every node when it times out or its client leaves.
 

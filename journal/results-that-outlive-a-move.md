@@ -44,6 +44,14 @@ With one storage node of nine killed in a slice of the day, and such a store, th
 **The puts** were counted in one calm run of `tools/bench/day bin/skerry 0.06`. Its 720 regions had 335 objects after two minutes, with a median of 21 kB and 10.6 MB in all. Coding, storing and loading them took 4 of the cluster's 1,500 millicores.
 That is during the first round, in which every region stores once. The run had 132 flushes, and afterwards there is one put for each checkpoint.
 
+## Which panels an heir gets
+
+There was room for 256 KiB of a region's panels, and the smallest went first, on the guess that those are the wide ones. But a site's panel has one group, and one of the fleet has several.
+By arithmetic a national region has about 1 MB of sites' and zones' panels, so the fleet's were the ones left out. On a slice, five of nine refreshes of a new graph of the fleet computed some region's whole hour, which costs as much as 28 warm regions.
+
+Panels now go by the points that each byte would save, and count for less once they have not been refreshed for a minute (dff85aa8). A move hands over up to 1 MiB, and the stored object stays as small as it was.
+With that and [the scans' other changes](scans-in-key-order.md), the slice's nodes computed 29% of all panels' steps in their first five minutes, against 37%. It was not measured alone. `KeptResultsTest` holds the order.
+
 ## Checks
 
 `StoredResultsTest` compares six panels with and without the cache through moves, crashes, splits, deletes, revisions, pairs, retention, rollups and damaged objects. Its random part missed three of six planted bugs: a pair's neighbours, points that expire meanwhile, and a purge that does not wait.

@@ -22,6 +22,24 @@ A board may take twice as long as a rule, and has four panels. So it gets the la
 Beside a busy thread on every core the board still takes three to four times as long. That is what nice 10 is for. When two slices of the day shared the four cores, a scan of 25 points spent 224 ms in one slice, and boards of the fleet took 4 s.
 So **on a full machine no scheduling among scans meets the aims.** Only a cheaper day does.
 
+## Panels held the places of rules
+
+On the national day, one node that lost half of its cores to its host kept a zone's rules waiting for 25 s. Their logs said: 4,000 points, and all the time in admission.
+A node admits a few short scans at once, and rules get 15 of 16 admissions. But they also get most turns on the threads, so they leave soon, and panels came to hold every place.
+Rules then ran one at a time, in the extra place for a scan that outranks all others. And each of their slices waited behind four glances of panels.
+
+Now a scan competes for a place only with its own rank and higher ones, and in a lane rank counts for more than size (62bd358e). Panels keep one turn in 16. Up to four times as many scans can be admitted, one set for each rank, but long ones still wait for memory.
+
+A node with a machine of its own also runs long scans on two thirds of its cores, which is four of five in place of two. Borrowing [idle cores](#idle-cores-for-history) would not have served: those machines' loops waited for a core 8% of the time even with a third of the machine idle.
+[An earlier trial](long-scans.md#how-many-cores) with every core slowed small reads, and the cost of two thirds was not measured.
+
+`ScanQueueTest` and `SliceSchedulerTest` hold the order. **The gain has no clean figure.** In the next national run the hosts took 16 cores, and wide reads still had a p99 of 28 s.
+
+| Not built | Why not |
+| --- | --- |
+| Refusing sites' panels while rules of many regions are refused | Any program that sends instant queries counts as a rule, so one sender could then stop every dashboard |
+| Telling the gateway of a move while its scan is still queued | The retry would run beside the wait and not after it, which saves only the retry's own time |
+
 ## A region that moves while its scan is queued
 
 On the national day, 72% of the fleet's reads ended with a region that had moved. A queued scan holds no snapshot, so it learns of the move only at its turn, and the retry then joined the new leader's queue at the back. One such rule waited 32 s there.
