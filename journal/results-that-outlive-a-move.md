@@ -47,7 +47,7 @@ That is during the first round, in which every region stores once. The run had 1
 ## Which panels an heir gets
 
 There was room for 256 KiB of a region's panels, and the smallest went first, on the guess that those are the wide ones. But a site's panel has one group, and one of the fleet has several.
-By arithmetic a national region has about 1 MB of sites' and zones' panels, so the fleet's were the ones left out. On a slice, five of nine refreshes of a new graph of the fleet computed some region's whole hour, which costs as much as 28 warm regions.
+By arithmetic a national region has about 1 MB of sites' and zones' panels, so the fleet's were the ones left out. On a slice, four of nine refreshes of a new graph of the fleet computed some region's whole hour, which costs as much as 28 warm regions.
 
 Panels now go by the points that each byte would save, and count for less once they have not been refreshed for a minute (dff85aa8). A move hands over up to 1 MiB, and the stored object stays as small as it was.
 With that and [the scans' other changes](scans-in-key-order.md), the slice's nodes computed 29% of all panels' steps in their first five minutes, against 37%. It was not measured alone. `KeptResultsTest` holds the order.

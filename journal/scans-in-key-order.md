@@ -47,7 +47,7 @@ Two builds that did the same work differed by up to 9%. A profiler, which ran in
 | The table's order, and files' numbers in outlines | 181; 149 | 792; 497 | 320; 228 | 721; 659 |
 | From 44fe831c to f54ed7e2: lists go with their region, and no branch by a value's tag | 136; 127 | 525; 499 | 224; 211 | 470; 460 |
 
-The parts of one row were not timed apart, but for the ends. With none, ranges took 623 and all series 254. Without a profiler 7cf5fdc7 took 303, twice. The last row also has [reads from the page cache](reads-from-the-page-cache.md) on both sides.
+The parts of one row were not timed apart, but for the ends. With none, and a cache of 3.2 MB a region, ranges took 623 and all series 254. Without a profiler 7cf5fdc7 took 303, twice. The last row also has [reads from the page cache](reads-from-the-page-cache.md) on both sides.
 
 | Other shapes: 7cf5fdc7; f54ed7e2 | Latest values | Ranges | All | A site's read, µs |
 | --- | --- | --- | --- | --- |
@@ -63,7 +63,7 @@ Few ends were kept there, and we took the lists of regions that had left for the
 
 A national region would like 2.3 MB of lists, 3 of ends, 1 of outlines, and pages. It has 7. With 3.2, as in a cache of 256 MiB, 7cf5fdc7 took 310 ns:
 
-| Ends are made | With 3.2 MB | With 7 MB |
+| Ends are made | With 3.2 MB | With 7 MB, profiled |
 | --- | --: | --: |
 | Always, at 16 bytes a point, with four bytes a series in outlines | **626** | 226 |
 | While all but pages take under three quarters of the cache | Not run | 301 |
