@@ -554,3 +554,37 @@ An export's `cutsPair` took a revision's mark for a replica's, so a revision nea
 `LateWritesTest` once got 504 for the write that should have lain in a paused gateway, and without a second wait. So that write had been sent on before the pause, as far as we can tell: a `SIGSTOP` took up to 16 ms to stop all threads on that busy machine. The test now waits until they have stopped. Someone else read the change and found it as strict, and found no path by which a request that lay unread gets 504.
 
 `LivenessTest`'s two cases that replace the one of an excused machine were read by someone else. They ask for more: a lone starved machine is no longer excused.
+
+## Scans in the order of keys, and reads from the page cache
+
+Someone who wrote none of them read 44fe831c7, f54ed7e28, 62bd358e9, dff85aa8e, 5b3a8dc46, f216fb995 and 85fc8b087. **No wrong answer or loss was found, and one needless failure.**
+
+Decoding a file's end kept its scratch reserved until the scan ended, for every file of the last 90 s. A rule over 14 busy files reserved 98 batches, or 31 once the ends were cached. A query may have 64 where `--scan-memory` is 256 MiB or less.
+Since 1632bb4e5 the scratch is given back at once, and the ends are let go when memory is short. With 16 batches allowed for what can be let go, that rule peaks at 25.
+
+`FileEndsTest` is new. Its rules share the ends on three threads, through corrections, strings, stale markers, new tables and evictions. Some series are too busy, old or finely timed to be kept.
+It and `RecentReadsTest` passed 120 seeds each. `AwkwardFleetTest`, `FleetReadsTest` and `CachedReadsTest` bring moves, splits, deletes, pairs and retention. Each passed 24 seeds before f54ed7e28, and 12 after it.
+
+Nineteen bugs were planted in the wide scan and in `RangeCall`. `RecentReadsTest` and `AnchoredTest` caught eleven as they were, and one changes no answer. New cases catch the other seven:
+
+| Planted bug | Caught by |
+| --- | --- |
+| An end outgrows its room, or outlasts its file | `FileEndsTest` |
+| An outline loses the high half of a key's number | `RecentReadsTest`, whose case had asked only for keys below 65,536 |
+| Two streams tie unnoticed | A new case of `RecentReadsTest` |
+| Two edges of a short series' window, and a window that keeps the values of the series before | A new case of `StepBlockTest` |
+
+Four threads read and evicted through a real disk cache for 2 s at a time: on ext4, on tmpfs, and with `openat2`, `cachestat` or `preadv2` made to fail. No byte was wrong, and no file stayed open.
+No device was made to hang, so the [two ways to hang](reads-from-the-page-cache.md) that remain were only read.
+
+Admission by rank, the heir's panels and the staggered merges were only read, apart from those seeds. While rules fill every place, one long scan of a lower rank keeps all others of that rank waiting. Formerly they got one turn in 16.
+When two threads open a file at once, the loser's lists stay in the memory cache until they are evicted, even after a purge. No read can reach them, and that is not new.
+Rollups and restores were not crossed with the decoded ends, and no file of a real 0.8.0 was read.
+
+| Changed test | Verdict |
+| --- | --- |
+| `RollupsTest` (18e2c7fd0) | As strict. Its periods grew by under an hour, and its assertions stayed. It can still fail if the hour ends while its cluster starts: it then expects `2h60m`, and `3h` is printed |
+| `NodeProcess.snapshot` (0b5b2f0b9) | As strict. A rollback now gets the copy that the scenario made |
+| `RecentReadsTest` | Stricter. Half of its seeds now span minutes |
+| `NumberedTextsTest` | It follows the new method. `RecentReadsTest` checks colliding hashes through a file |
+| `RegionModelTest`, `SettlingTest` | As strict. They pass region 0, which merges as before |
