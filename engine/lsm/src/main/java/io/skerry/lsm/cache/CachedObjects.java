@@ -34,12 +34,6 @@ public final class CachedObjects {
   /** Bytes that no reader has asked for take at most this fraction of the cache at a time. */
   private static final int UNASKED_DIVISOR = 16;
 
-  /**
-   * Panels read about this many files on a node: six for each of 80 regions. If the cache cannot
-   * hold them all whole, each one pushes out another that is about to be read.
-   */
-  private static final int WHOLE_OBJECTS = 512;
-
   /** A smaller object is always fetched whole. */
   private static final int SMALL_BYTES = 128 << 10;
 
@@ -142,9 +136,7 @@ public final class CachedObjects {
 
   /** Whether {@link #readFromWhole} gains anything for an object of this size. */
   public boolean isWorthFetchingWhole(long size) {
-    return size > SMALL_BYTES
-        && size <= Math.min(WHOLE_BYTES_MAX, disk.capacityBytes() / WHOLE_OBJECTS)
-        && disk.isWritable();
+    return size > SMALL_BYTES && size <= WHOLE_BYTES_MAX && hasRoomFor(size);
   }
 
   private static Fetch around(String object, int size, int start, int end, boolean inSegments) {
