@@ -583,7 +583,7 @@ Rollups and restores were not crossed with the decoded ends, and no file of a re
 
 | Changed test | Verdict |
 | --- | --- |
-| `RollupsTest` (18e2c7fd0) | As strict. Its periods grew by under an hour, and its assertions stayed. It can still fail if the hour ends while its cluster starts: it then expects `2h60m`, and `3h` is printed |
+| `RollupsTest` (18e2c7fd0) | As strict. Its periods grew by under an hour, and its assertions stayed. |
 | `NodeProcess.snapshot` (0b5b2f0b9) | As strict. A rollback now gets the copy that the scenario made |
 | `RecentReadsTest` | Stricter. Half of its seeds now span minutes |
 | `NumberedTextsTest` | It follows the new method. `RecentReadsTest` checks colliding hashes through a file |

@@ -3,6 +3,7 @@ package io.skerry.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.promql.syntax.Durations;
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Programs;
@@ -61,9 +62,9 @@ class RollupsTest {
       Programs.run(Programs.skerry(), "backup", "--to", backups, url);
       // Both periods end just after a full hour, so no bucket comes due while the test runs.
       long minutesPast = (System.currentTimeMillis() / 1_000 - end) / 60;
-      String past = minutesPast == 0 ? "" : minutesPast + "m";
-      String period = "2h" + past;
-      String rollups = "15m:6h" + past + ",1h:7y";
+      String period = Durations.format(60_000 * (2 * 60 + minutesPast));
+      String finePeriod = Durations.format(60_000 * (6 * 60 + minutesPast));
+      String rollups = "15m:" + finePeriod + ",1h:7y";
       String periods = "/admin/retention?period=" + period;
       JsonNode preview =
           cluster.client().post(periods + "&match=m_kwh&dry_run=true&rollup=" + rollups);
@@ -86,7 +87,7 @@ class RollupsTest {
                   url))
           .containsPattern(
               "m_kwh.*: %s, from .*; rollups of 15m: %s, from .*; rollups of 1h: 7y"
-                  .formatted("2h" + past, "6h" + past));
+                  .formatted(period, finePeriod));
       assertThatThrownBy(
               () ->
                   cluster
