@@ -50,10 +50,38 @@ The price is that a cold list of labels opens up to eight files more.
 ## What still grows
 
 Neither build's cost stayed flat. Once the last hour's files outgrow `--cache`, each miss of a page fetches a whole young file, which pushes out what the next panel needs. From minute 12, a node that flushed 0.6 MB/s fetched 15 to 30.
-The old build's disk and fetch threads rose from 30 to 200 millicores by minute 28, and the new one's to 125 by minute 17, where the runs were ended. Resident memory was still rising toward the heap's limit in both. **No run lasted an hour.**
+The old build's disk and fetch threads rose from 30 to 200 millicores by minute 28, and the new one's to 125 by minute 17, where the runs were ended. Resident memory was still rising toward the heap's limit in both.
 
 One remedy was built (39fe0502, removed by e78f2ac5): a file that the cache has pushed out comes in ranges. With a quarter of the cache, in the sixth minute of one run each, two nodes fetched 0.87 GB in 3,819 requests, against 2.24 GB in 1,638.
 Their disk threads took as much, and [a request costs a store as much as 1.6 MB](moves-and-the-store.md#the-roofline), so it was removed. Fewer panels that read their whole hour again would help, and so does a larger cache.
+
+### 75 minutes
+
+7cf5fdc7 ran a quarter of the day for 75 minutes: three storage nodes with the twelve's load and settings, and so a cache of 1 GiB. The whole day's files would not have fitted on the disk.
+It shared five cores with its generator, and the disk with much else, so its waits say little. All of 290,453 answers, and a sample of 298M points, were right.
+
+| Minutes | Cores | Storage nodes: resident GiB at the end | Writes' median, ms | Panels answered; failed | Rules that failed |
+| --- | --: | --: | --: | --- | --: |
+| 10 to 20 | 3.2 | 7.7 | 37 | 17,786; 0 | 0 |
+| 20 to 30, the first merges | 3.8 | 12.0 | 132 | 10,657; 529 | 0 |
+| 30 to 40 | 3.7 | 12.1 | 118 | 14,361; 20 | 0 |
+| 40 to 50 | 3.9 | 12.1 | 875 | 3,354; 3,193 | 293 |
+| 60 to 70 | 4.0 | 12.2 | 922 | 2,090; 3,880 | 380 |
+
+The last two columns come from the lines of progress, and leave out requests that ended late. In the whole run 48,122 panels and 7,971 rules were refused, and 211 writes.
+
+**Memory stopped growing in minute 28,** at the heaps' size. **The cost did not, and the run misses its aims.** From minute 40 the cores were full, and the last five minutes gave 0.33M points per CPU-second.
+In minute 35 a node flushed 1.6 MB/s and fetched 122, and in minute 70 it fetched 157. Its disk and fetch threads took 0.23 of its 0.77 cores. A panel that fails leaves nothing in the result cache, so the next reads its whole hour again.
+Since then [heirs get the fleet's cached panels](results-that-outlive-a-move.md), rules have places of their own among scans, and merges are staggered. The run has not been repeated with those, or with a cache that holds the hour.
+
+A second remedy was tried (926540ab, removed by bf223132): a file comes whole only if the cache holds 512 of its size, and not 16. Both ran side by side on four cores each, with an eighth of the day, and a quarter of the buffer and the cache.
+
+| Three nodes, seconds 600 to 1,100 | GB fetched | Requests | The store's cost, at 1.6 MB a request | CPU-seconds |
+| --- | --: | --: | --: | --: |
+| 16 | 37.2 | 27,900 | 51,200 | 384 |
+| 512 | 10.6 | 44,200 | 50,800 | 352 |
+
+We had expected ranges to win clearly once files were merged. They cost the store as much, and with two runs 8% of CPU is within the noise. A cache that holds the hour is the remedy, and the sizing page now says so.
 
 ## What failed
 

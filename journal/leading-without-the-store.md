@@ -55,6 +55,22 @@ No write of the day was refused in either, and no answer was wrong. In the secon
 
 The simulator catches `heir-waits-for-store` and `read-without-manifest`. It seldom has a superseded gateway write to such a leader, so `MassFailoverTest` builds that case.
 
+### The whole hour
+
+7cf5fdc7 ran it once with the script's defaults: four storage nodes with one follower a region, 130,000 points/s, and four cores for all, MinIO and its proxy included. All of 128,218 answers, and 82M points, were right.
+
+| Phase | Probes that failed | Longest write, s | Site's rule | Fleet's rule |
+| --- | --: | --: | --: | --: |
+| The store is away, 20 minutes | 0 of 5,181 | 0.2 | 0.1 | 0.3 |
+| A storage node is killed, 20 more | 0 of 5,175 | 0.5 | 0.2 | 1.4 |
+| Another and a gateway restart, 20 more | 0 of 5,170 | 0.3 | 0.3 | 21.7 |
+| The store is back | **1** of 372 | 1.8 | 1.3 | 36.5 |
+
+No write or rule of the day itself was refused or failed, and 28 of its panels were. Reads of the fleet were slow for 45 s after the restart, and the restarted node called itself ready only after 60 s.
+The 3.1 GB that had spilled were stored 33 s after the store's return. That upload is not paced. It filled the four cores, so **writes missed their aim meanwhile,** with a p99 of up to 2.4 s, and a rule of the fleet timed out.
+
+A first try was given up after 12 minutes, since other tests had taken its cores.
+
 ## Not done
 
 A split's children cannot be read until their first manifest is stored. They would have to apply their entries on top of the parent's buffers, marks and names, and again once the manifest comes. The window is the few puts after a seal.
