@@ -266,6 +266,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [What 0.6.0's fixes cost on the write path](write-path-cost-of-0.6.0.md)
 - [The write path of 0.7.0 beside 0.6.0](write-path-of-0.7.0.md)
 - [An independent check of 0.7.0](promise-check-of-0.7.0.md)
+- [An independent check of 0.9.0](promise-check-of-0.9.0.md)
 - [Independent tests for 0.8.0](tests-for-0.8.0.md)
 - [Independent tests for 0.9.0](tests-for-0.9.0.md)
 - [Applying a large entry in slices](large-entries.md)

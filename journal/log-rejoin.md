@@ -73,7 +73,7 @@ Counting it so also kept errors away from a disk that was bad already, which hid
 ## Room for a restart
 
 With the marker, two full followers no longer need their leader's uncommitted append in order to vote. After a loss of power they still do, and [cannot drop it](bugs/full_followers_stop_restarted_topic.md).
-So a node holds nine sixteenths of its reserve, and at most 64 MiB, with `fallocate` behind the end of an empty file. A start that finds under two reserves free gives that up.
+So a node holds nine sixteenths of its reserve, and at most 64 MiB, with `fallocate` behind the end of an empty file. A start that finds under one reserve free gives that up. At first it did so under two, which [let new writes take the room](promise-check-of-0.9.0.md#what-failed).
 Giving it up as soon as the disk runs low would hand it to whatever is filling the disk. Writing zeros would cost each new node 64 MiB of I/O, and hold nothing on a file system that compresses.
 Several topics with large appends in flight can still need more.
 
