@@ -126,7 +126,9 @@ final class Admission {
           write -> {
             if (!turn.test(write)) {
               return false;
-            } else if (isLate(write, nowNanos) || write.listener.hasLeft()) {
+            } else if (isLate(write, nowNanos)
+                || isOutOfDate(write, nowNanos)
+                || write.listener.hasLeft()) {
               late.add(write);
             } else if (open && fits(write, nowNanos)) {
               hold(write, nowNanos);
@@ -176,6 +178,15 @@ final class Admission {
     long deadlineNanos = settings.admissionDeadline().toNanos();
     boolean floods = limit != null && limit.isFlooded(nowNanos);
     return nowNanos - write.arrivedNanos >= (floods ? deadlineNanos / 2 : deadlineNanos);
+  }
+
+  /**
+   * A node whose clock has leapt since a write came never takes it. So it waits only until a resend
+   * would be taken.
+   */
+  private boolean isOutOfDate(Write write, long nowNanos) {
+    Peer peer = write.blocker == Write.NO_REGION ? null : destinations.leader(write.blocker);
+    return peer != null && peer.clock.doubts(write.arrivedNanos) && !peer.clock.doubts(nowNanos);
   }
 
   /** Parsing pauses only if enough writes wait to fill what is freed. */

@@ -493,6 +493,7 @@ class GatewayNodeTest {
     assertThat(rig.await(sentAtOnce)).isInstanceOf(InDoubt.class);
     assertThat(sentAtOnce.took).isLessThan(ofSeconds(1));
     assertThat(rig.await(readLater)).isInstanceOf(Refused.class);
+    assertThat(readLater.took).isLessThan(ofSeconds(2));
     assertThat(rig.await(rig.write(0, 1))).isInstanceOf(Stored.class);
     assertThat(rig.rowsStored(sentAtOnce, 0) + rig.rowsStored(readLater, 1)).isZero();
   }
