@@ -85,3 +85,9 @@ One `getsockopt` for each connection, and two timers a second on each HTTP loop 
 These add to [the manual](../docs/promises.md).
 
 A write that got no answer never overwrites one that was sent 30 s after it reached the gateway's machine. So one that lay unread there for over 3 s gets 503. This needs Linux.
+
+## A write that no node will take
+
+A write that reaches a gateway within a second of a node's leap is in doubt for good. It still waited out its 4 s before it was refused. Seed 1000 of `FAULTS_IN_OUTAGE` then paused the gateway too, and a region took nothing for 6.2 s, where 6 are allowed. An earlier seed had shown the same signs, and was not traced.
+
+Refusing it at once was tried first, but a prompt resend then falls into the same second. So it is now refused as soon as a resend would be taken. The price is that a move to another node can no longer save it in the remaining 3 s.

@@ -19,4 +19,3 @@ These were found by reading, in the simulator or in a few runs, and have no scri
 - A region that stalls its leaders only later than 5 s after its replay is not held. A harmless one can be held if two storage nodes die often.
 - A forced recovery may keep an entry that was never committed, if every entry that replaced it is lost.
 - With slow log disks, `NewTopicTest` has once seen topic 0 reported as short of replicas during a split.
-- At ec788557, seed 13 of `FAULTS_IN_OUTAGE` refused a region's writes for 6 s, just after its leader's clock leapt by a year. It was not traced, and later commits draw other faults for that seed.
