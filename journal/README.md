@@ -263,6 +263,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [HA pairs: store both replicas, and choose when reading](ha-pairs-at-read-time.md) (superseded in part)
 - [Checks that had been eased](stricter-checks.md)
 - [The promises against the manual](promises-against-the-manual.md)
+- [A newcomer's trial of the manual](newcomer.md)
 - [What 0.6.0's fixes cost on the write path](write-path-cost-of-0.6.0.md)
 - [The write path of 0.7.0 beside 0.6.0](write-path-of-0.7.0.md)
 - [An independent check of 0.7.0](promise-check-of-0.7.0.md)
