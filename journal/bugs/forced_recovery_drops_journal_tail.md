@@ -9,7 +9,7 @@ Found by an independent test of 36216920. 0.5.0 has it too.
 **Fix** (dc3bbc4c). The start puts the entries of the sound batches behind the damage in `remnant-TOPIC`, which goes once the replica has recovered. In a forced recovery voters tell each other where their remnants end.
 If one reaches beyond the best log, its holder adopts that log, copies the remnant's records by region, and installs a snapshot in a new term. The others wait, and then adopt that. The gaps are lost entries like any other, so the waiver covers them.
 
-**Tests.** `SalvageTest`, whose forced cases failed with the fix switched off, and `GraftTest`. The script holds.
+**Tests.** `SalvageTest`, whose forced cases failed with the fix switched off, and `SalvagedStateTest`. The script holds.
 
 **Cost.** A new file and a new field of `RecoveryResponse`. It waits for `upgrade --finalize`, since a voter of 0.5.0 would not wait for the holder.
 

@@ -16,7 +16,7 @@ Three journals that were damaged in different places lost an entry that two of t
 | A salvage kept a record that had been refused for a gap, behind the next owner's. It also committed entries that the remnant had replaced | Both are dropped |
 | The controller gave up every entry after a lost one (`lost_entry_takes_later_drain`) | It gives up that one, and placements on a node that only it recorded |
 
-**Tests.** `DamagedByteTest` damages each byte of a disk in turn, and allows only the loss of the entry that holds it. `SalvageTest`, `GraftTest` and `NewestManifestTest.aLostEntryOfTheControllerSparesALaterDrain` have the rest.
+**Tests.** `DamagedByteTest` damages each byte of a disk in turn, and allows only the loss of the entry that holds it. `SalvageTest`, `SalvagedStateTest` and `NewestManifestTest.aLostEntryOfTheControllerSparesALaterDrain` have the rest.
 Entries that a remnant has replaced are from reading, and have no test.
 
 **Cost.** The first three start at level 5. They take 24 bytes for each record; about 35 more, and 5 bytes and a CRC for each append, where an entry has several; 12 bytes for each entry that is not regrouped; and one sync after a topic's last write. None of this was timed.

@@ -8,4 +8,4 @@
 
 **Fix.** They also count if the remnant runs without a gap from the claim to the log's end, since the log's own sequence then shows that. It costs nothing.
 
-**Test.** `GraftTest.anEarlierOwnersRecordsCountIfTheNextHasCertainlyWrittenNothing`.
+**Test.** `SalvagedStateTest.anEarlierOwnersRecordsCountIfTheNextHasCertainlyWrittenNothing`.

@@ -12,6 +12,6 @@ Two log disks are lost, and the survivor has a bad byte in that flush's checkpoi
 
 **Fix** (0ecac0c7). A checkpoint with no origin may have any delete, as before 80e84610. `Graft` and `HighWaterMark.fits` share that rule. A region with no checkpoint still has no deletes.
 
-**Tests.** Both cases of `GraftTest.aCheckpointWithNoOriginMayHaveAnyDelete` failed without the fix. It replaces a case that asserted the opposite. Both scripts hold, and so does `salvage_replays_over_purged_delete`, each also with its control.
+**Tests.** Both cases of `SalvagedStateTest.aCheckpointWithNoOriginMayHaveAnyDelete` failed without the fix. It replaces a case that asserted the opposite. Both scripts hold, and so does `salvage_replays_over_purged_delete`, each also with its control.
 
 **Cost.** [That bug is open again](salvage_after_restore_replays_over_delete.md) for a checkpoint with no origin. It takes an unnoticed rollback of every log disk besides the damage. No format changes.

@@ -15,7 +15,7 @@ Superseded by [a forced recovery that asks](../forced-recovery-asks.md).
 
 The manifest must also fit the log before the damage, since that may be another voter's. Counting only finished deletes [was a mistake](salvage_replays_over_purged_delete.md).
 
-**Tests.** Both cases of `NewestManifestTest.soItDoesAfterTwoFlushes` failed without the fix. `GraftTest` and `BaselineTest` have the manifests that must not be taken. The script holds. So did one that salvages
+**Tests.** Both cases of `NewestManifestTest.soItDoesAfterTwoFlushes` failed without the fix. `SalvagedStateTest` and `BaselineTest` have the manifests that must not be taken. The script holds. So did one that salvages
 the latest disks after another history has flushed twice, in the same epoch or a lower one: nothing was replayed.
 
 **Cost.** A salvage waits until its replica has read the baseline, which a leader needs anyway. No format changes.

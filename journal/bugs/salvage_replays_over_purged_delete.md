@@ -12,7 +12,7 @@ The latest disk of one log node is put back, damaged before the failover's claim
 
 **Fix** (80e84610). A `Graft` compares `Origin.deletedThrough`, which a purge leaves alone. It does so also for a checkpoint that a later claim had fenced, which it took without looking at deletes.
 
-**Tests.** `GraftTest.aDeleteBeyondTheLogsCountsThoughItIsNotKnownToHaveFinished` and `aFencedCheckpointCountsOnlyIfItBringsNoDelete` failed without the fix. The script holds, with and without the purge.
+**Tests.** `SalvagedStateTest.aDeleteBeyondTheLogsCountsThoughItIsNotKnownToHaveFinished` and `aFencedCheckpointCountsOnlyIfItBringsNoDelete` failed without the fix. The script holds, with and without the purge.
 
 **Cost, and what is left.** A damaged checkpoint or deposed leader's upload that is the first to have a delete is left to `fits`, even if the delete is unfinished or purged.
 That widens [an open bug](salvage_drops_writes_after_damaged_checkpoint.md) a little, to no more than it was before ffd8dec7.

@@ -262,6 +262,7 @@ public final class StorageNode implements Node {
 
   private void tick() {
     review();
+    workers.files().uploader().tick();
     workers.files().compactor().tick();
     workers.files().janitor().tick();
     doubts.tick();

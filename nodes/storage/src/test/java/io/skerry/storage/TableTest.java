@@ -70,8 +70,53 @@ class TableTest {
     assertThat(rig.node("s2").regions().all()).hasSize(12).allMatch(Region::awaitsStore);
   }
 
+  @Test
+  void regionsThatLeaveWhileTheirTablesLoadOrWaitHoldUpNoOther() {
+    failOverWithLargeTables(Duration.ofMillis(300));
+    rig.runMillis(150);
+    IntStream.range(1, 12)
+        .filter(region -> region % 3 != 0)
+        .forEach(region -> rig.order("s2", new RegionOrder.Drop(region)));
+    rig.runMillis(750);
+    assertThat(rig.node("s2").regions().all()).hasSize(4).allMatch(Region::settled);
+    assertAllShow();
+  }
+
+  @Test
+  void tablesThatFailedInAnOutageAreLoadedAfterIt() {
+    failOverWithLargeTables(Duration.ofMillis(300));
+    rig.world.store().failGets(key -> key.endsWith(".table"));
+    rig.runMillis(3_000);
+    var regions = rig.node("s2").regions().all();
+    assertThat(regions).hasSize(12).allMatch(Region::awaitsStore);
+    rig.world.store().failGets(_ -> false);
+    rig.await("the tables", () -> regions.stream().noneMatch(Region::awaitsStore));
+    rig.await("the last replay", () -> replayed() == 12);
+    assertAllShow();
+  }
+
+  @Test
+  void theFilesThatRulesReadAreFetchedOnceNoTableWaits() {
+    var lsm = StorageSettings.defaults().lsm().withDay(Rig.UNSETTLED.lsm().day());
+    failOverWithLargeTables(SETTINGS.withLsm(lsm), Duration.ofMillis(300));
+    rig.host("s2").disk().setCapacity(1L << 40);
+    // One region learns of its file only while tables wait.
+    String late = rig.log.state(11).checkpoint().key();
+    rig.world
+        .store()
+        .delayGets(key -> key.endsWith(".table") || key.equals(late), Duration.ofMillis(300));
+    rig.await("the last replay", () -> replayed() == 12);
+    rig.runMillis(500);
+    assertThat(rig.host("s2").metrics().sum("skerry_file_fetches_total")).isEqualTo(12);
+  }
+
   private void failOverWithLargeTables(Duration perGet) {
-    rig = new Rig(1, 12, SETTINGS.withWriteBufferBytes(4 << 20));
+    failOverWithLargeTables(SETTINGS, perGet);
+  }
+
+  private void failOverWithLargeTables(StorageSettings settings, Duration perGet) {
+    rig = new Rig(1, 12, settings.withWriteBufferBytes(4 << 20));
+    nanos = rig.node("s1").services().loop().wallMillis() * 1_000_000;
     for (int region = 0; region < 12; region++) {
       write(region, 0, 400);
       rig.flush(region);

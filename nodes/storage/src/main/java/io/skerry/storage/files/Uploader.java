@@ -90,6 +90,13 @@ public final class Uploader {
     }
   }
 
+  /** Far back in the queue a region stays with nothing to upload, so its next offer starts none. */
+  public void tick() {
+    if (queue.size() > UploadWindow.SLOTS_MAX) {
+      fillSlots();
+    }
+  }
+
   /** Whether files wait for a slot, so that the store's bandwidth should be left to them. */
   public boolean lags() {
     return (running >= slots() || !hasHeap()) && !queue.isEmpty();

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.logclient.Checkpoint;
 import io.skerry.lsm.FileInfo;
+import io.skerry.query.cache.StoredResults;
 import io.skerry.rows.DeltaRowsWriter;
 import io.skerry.series.ChangeLog;
 import io.skerry.series.ChangedTimes;
@@ -17,7 +19,9 @@ import io.skerry.series.retention.Selector;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.services.Removals;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +80,54 @@ class RegionChangesTest {
     assertThat(changedMillis(false, () -> changes.onRows(rows.finish())))
         .containsExactly(
             List.of(HOUR - 2, HOUR), List.of(5 * HOUR, 5 * HOUR), List.of(DAY, DAY + 2));
+  }
+
+  @Test
+  void noRowIsMissedByAVersionOrByTheUnflushedTimes() {
+    var random = new Random(1);
+    List<Long> unflushed = new ArrayList<>();
+    for (int step = 1; step <= 2_000; step++) {
+      ChangeLog.Version before = changes.now();
+      List<Long> added = addRowsOfThreeAges(random);
+      unflushed.addAll(added);
+      switch (random.nextInt(4)) {
+        case 0 -> {
+          changes.onFrozen(step);
+          unflushed = addRowsOfThreeAges(random);
+          added.addAll(unflushed);
+          changes.onManifest(
+              Manifest.empty(0), new Manifest(0, step, List.of(), List.of()), false, true);
+        }
+        case 1 -> {
+          added = List.copyOf(unflushed);
+          changes.onDropped();
+          unflushed.clear();
+        }
+        default -> {}
+      }
+      ChangedTimes kept =
+          changes.withCopy(0, Checkpoint.NONE, StoredResults.Copy::unflushed).orElseThrow();
+      assertThat(unflushed).allMatch(nanos -> holds(kept, nanos));
+      ChangedTimes since = changes.now().differenceFrom(before, false).orElseThrow();
+      assertThat(added).allMatch(nanos -> holds(since, nanos));
+    }
+  }
+
+  private List<Long> addRowsOfThreeAges(Random random) {
+    long[] ages = random.longs(3, -1000 * DAY * MILLI, 1000 * DAY * MILLI).toArray();
+    List<Long> times = new ArrayList<>();
+    var rows = new DeltaRowsWriter();
+    for (int row = random.nextInt(6); row >= 0; row--) {
+      times.add(ages[random.nextInt(3)] + random.nextLong(3_000 * MILLI));
+      rows.add(0, 1, times.getLast(), new byte[Long.BYTES], 0, 0);
+    }
+    changes.onRows(rows.finish());
+    return times;
+  }
+
+  private static boolean holds(ChangedTimes times, long nanos) {
+    return IntStream.range(0, times.size())
+        .anyMatch(range -> times.minNanos(range) <= nanos && nanos <= times.maxNanos(range));
   }
 
   @Test
