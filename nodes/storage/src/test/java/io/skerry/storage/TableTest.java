@@ -101,10 +101,9 @@ class TableTest {
     failOverWithLargeTables(SETTINGS.withLsm(lsm), Duration.ofMillis(300));
     rig.host("s2").disk().setCapacity(1L << 40);
     // One region learns of its file only while tables wait.
-    String late = rig.log.state(11).checkpoint().key();
-    rig.world
-        .store()
-        .delayGets(key -> key.endsWith(".table") || key.equals(late), Duration.ofMillis(300));
+    rig.order("s2", new RegionOrder.Drop(11));
+    rig.runMillis(200);
+    rig.lead("s2", 11);
     rig.await("the last replay", () -> replayed() == 12);
     rig.runMillis(500);
     assertThat(rig.host("s2").metrics().sum("skerry_file_fetches_total")).isEqualTo(12);
