@@ -588,3 +588,34 @@ Rollups and restores were not crossed with the decoded ends, and no file of a re
 | `RecentReadsTest` | Stricter. Half of its seeds now span minutes |
 | `NumberedTextsTest` | It follows the new method. `RecentReadsTest` checks colliding hashes through a file |
 | `RegionModelTest`, `SettlingTest` | As strict. They pass region 0, which merges as before |
+
+## Replays in rounds, heirs' shares and the queue of uploads
+
+Someone who wrote none of them read fb48deece, 44a4c8c50, ee5f999e5, 91b0fb899, 85fc8b087, a784ad9e0, 1fdf55149, 9a5a976ce and the changes to the JVM's options. **No loss or wrong answer was found, and one needless wait.**
+
+Since 91b0fb899 the uploader drops finished regions only from the first 32 places of its queue. A region further back stayed queued, so its next file started no upload.
+Behind 47 regions whose manifests hung, a healthy one waited for over 3 s. Each tick now fills the slots if the queue is that long. `UploadQueueTest` passes with the uploader from before that commit, fails with the one after it, and passes with the fix.
+
+| Tried | Result |
+| --- | --- |
+| 70 new seeds of the simulator with 0.8.0's `Replays` in the log nodes, and 137 with today's | Passed |
+| Real processes with 80 regions: one of two new storage nodes killed beside log nodes of 0.8.0, and the reverse | The count and the sum of 359,400 points were right after 1.2 s and 1.5 s. One run each, with under 1 MB to replay |
+| Regions dropped while their tables load or wait; tables that fail in an outage; moves among 48 regions that wait for uploads | Passed. They are new cases of `TableTest` and `UploadQueueTest` |
+| 2,000 random steps of late and live rows, freezes and drops | Every row was in the changed times, and in the unflushed ones |
+| Each role's options for 256 MiB to 128 GiB of memory: by default, with `--small` and with `--heap` | Five of 132 cases were refused for too little memory. Without `--small`, every heap left its margin. The JVM accepted all 61 distinct sets with heaps up to 13,000 MiB. No real container was used |
+| Idle gateways on a large machine: by default, with a heap of 1 GiB, and small | They took writes, with 3.3, 1.1 and 0.1 GiB resident |
+
+Eleven bugs were planted. Tests caught seven as they were, and one only notes too many times. New cases catch the other three: unflushed times without the second run, uploads for the first 32 regions only, and fetches that never resume once no table waits.
+
+Only read: the log's freeing in steps, the room for a restart, the stuttering nodes and a table that is loaded by copy. A file is cut only after its name's removal is synced, and only once no read counts on it.
+Splits, deletes, pairs, rollups and restores were crossed only as the simulator's seeds cross them. Reading also showed three costs, none of which was staged:
+
+- A log node's wish to flush a region whose entries it has damaged also waits for a failover's replay, for up to 10 s after a claim.
+- A slow node also keeps its regions if only the active controller lacks the store.
+- A gateway on a large machine now starts with `-Xms7168m`, so a smaller `-Xmx` in `SKERRY_JAVA_OPTS` stops it from starting. With 0.8.0 that took one below 3 GiB. `--heap` works.
+
+| Changed test | Verdict |
+| --- | --- |
+| `JvmOptionsTest` | As strict. It follows the heap that is committed whole, and gained assertions |
+| `SlowNodesTest` | As strict. Its stutter takes a length, which is 400 ms as before in the old cases |
+| `ReplayQueueTest`, `ReplayTest`, `TableTest`, `SickNodeTest`, `FailoverTest`, `LivenessTest`, `RegionChangesTest`, `FullDisksTest`, `LocalDiskTest` | They only gained cases |
