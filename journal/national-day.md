@@ -423,3 +423,77 @@ An heir's share is now capped, a slow node keeps its regions while the store is 
 1. What does the calm day cost, early and late, and how long are its waits?
 2. Which faults stay within their aims, and what sets the waits of the others?
 3. Do writes and rules outlast ten minutes without the store?
+
+ddec4036 ran for 33.5 minutes, of which 30 were measured, on the eighth run's layout and settings. All of 1.6M answers, and a sample of 997M points, were right, and no process crashed. [The manual](../docs/benchmarks.md#on-separate-machines) has the tables of aims and faults.
+**Of the aims it met only that for memory,** and only with a heap that we chose. 14,117 moves were made. Another 5,978 failed or were declined; with the store away, four a second were done.
+
+These things bound what the run can say:
+
+- **The hosts took 11 to 13 cores throughout.** We replaced ten machines before the start, which gained little, since the loss wanders from machine to machine within a minute.
+- **The generators were short of CPU.** They had four cores each, against five in the seventh run, and sent late by 48 to 180 ms at the p99. Senders' waits include that.
+- **A loss of power dropped unsynced writes only from the gateway's and controller's directories.** Storage and log nodes lost their processes and connections, and kept their page cache. So those two faults test time, and not `fsync`.
+
+### Time against the limit
+
+The limit is the fifth run's, and leaves out moves and merges.
+
+| Cores | Limit | Fifth run | Seventh | Ninth, seconds 210 to 448 | The last 150 s |
+| --- | --: | --: | --: | --: | --: |
+| Gateways | 1.6 | 6.6 | 6.7 | 7.1 | 6.9 |
+| The log | 0.4 | 2.2 | 2.0 | 2.4 | 2.9 |
+| Storage loops and flushes | 0.4 | 4.8 | 4.4 | 4.3 | 4.1 |
+| Scans, with the disk's threads | 2.2 | 27.3 | 17.9 | 12.6 | 16.3 |
+| Merges | | | 0 | 1.3 | 2.9 |
+| The store's client, tables, collectors and compilers | | 2.4 | 2.1 | 2.0 | 2.8 |
+| **In all** | **4.6** | **43.3** | **33.1** | **29.7** | **35.9** |
+
+That is 6.5 times the limit, and twice the aim's 14.3 cores. The write path alone takes 13.8, so cheaper scans cannot reach the aim. The last span still had the outage's files to merge, and two failovers of a slow node.
+Gateways were 9 to 15% cheaper on a slice, and that did not show here. The runs had different machines.
+
+| A machine's cores, early | Has | Its node computes | Tunnels and the kernel | Waits for the disk | Its host takes | Idle | Its busiest loop runs; waits for a core | MB/s in; out |
+| --- | --: | --: | --: | --: | --: | --: | --- | --- |
+| Gateway | 5 | 1.20 | 0.86 | 0 | 0.58 | 2.4 | 0.34; 0.17 | 58; 19 |
+| Log | 2 | 0.27 | 0.39 | 0.05 | 0.08 | 1.2 | 0.29; 0.23 | 24; 20 |
+| Storage | 5 | 1.67 | 0.32 | 0.01 | 0.54 | 2.5 | 0.29; 0.12 | 28; 16 |
+
+### Phases
+
+| Phase | Half | 90% | The last | Why the last were last |
+| --- | --: | --: | --: | --- |
+| A cut's parts are acknowledged, ms: typical | 21 | 33 | 46 | In 83% a log leader's receipt. One leader was last in 52% |
+| The slowest 1% | 69 | 111 | 231 | An echo's p99 was 29 ms |
+| A zone's or a device's read, by nodes, ms: typical | 8 | 21 | 36 | Four of the five nodes whose hosts took most were last in 74% |
+| The slowest 1% | 68 | 149 | 618 | The seventh run had 3,101 |
+| A read of the fleet, s: typical | 0.08 | 0.22 | 0.41 | The same four, in 80% |
+| The slowest 1% | 0.44 | 2.1 | 8.1 | In 12% of all, a region had moved and was asked again, which added 1.6 s |
+| A storage machine is killed: heirs have replayed, s | 3 | 3 | 3 | Nine heirs shared it |
+| One falls silent; loses power | 5; 4 | 6; 5 | 6; 5 | The verdict came after 1.8 to 2.4 s |
+| A zone is lost, with every log leader and the active controller | 6 | 9 | 9 | The two heirs whose hosts took most. The seventh run had 21 |
+| The store returns: nodes have uploaded their backlog, s | 93 | 99 | 103 | The node whose host took half of its cores |
+
+Inside its gateway a write took 41 ms, or 181 at the p99: a typical 13 for the tick and 24 for receipts. A storage node on a quiet host now paused for 14 to 18 ms, against 25, and for 1.1 to 1.7% of the time. A log leader's longest pause was 16 ms.
+
+### The answers
+
+1. **The calm day costs 0.34M points per CPU-second,** and 0.28M late. Waits follow the hosts: these machines cannot show whether a p99 of 100 ms is within reach. The seventh run's quietest periods had 100 to 120.
+2. **Replay no longer sets the waits. The heirs' scans do.** A zone's heirs were level after 9 s. But each then had 120 regions, used about four of its five cores, and had up to 2,300 scans open until the zone returned. Rules waited for up to 38 s and none failed. 3,500 panels did.
+   Writes waited 5.7 s from Prometheus, and longer from senders that wait before they resend. 17 were refused.
+   A killed storage machine cost writes 0.5 s and rules 4.0. The longer figures in the manual come from the minute after. Twice in these faults, and twice late, a starved node was set aside, and each time that is another failover.
+   The 7.4 s after a log leader's loss of power came 30 s later, when a host took half of one gateway. That gateway refused 583 writes, and 47 more in the outage.
+3. **Writes and rules outlasted nine minutes without the store.** No rule failed, against 70 in the sixth run, and the longest took 7.8 s. Panels need older files, so 98,000 failed. The log grew to 148 GB on nine disks, and 14 GB were spilled.
+   One generator, whose host took 1.6 of its 4 cores, had a sender 21 s behind. The other three had 1.5 s then.
+   A storage machine was killed in the tenth minute. No write was refused, and the longest took 2.5 s. Its regions had no followers, so about 6,000 rules failed. Some waited 28 s first, where the manual promises 3.
+   The store's return held writes for 3.0 s, and for 6.5 s when the most starved node was taken for dead.
+
+The cold start refused 41,000 writes, and took 185 s to settle.
+
+### What is left
+
+| Cost or wait | What might mend it. None was built |
+| --- | --- |
+| A node that is short of CPU holds every wide read | The controller sees only late pings. It could move regions away from a node whose scans queue |
+| Setting a node aside is a failover, with a cold cache | Ordinary moves, while its writes are still tolerable |
+| A site's rule waits 29 s on a zone's heir | Not profiled in this run |
+| Rules of the fleet read all series again every 15 s | [State for each region and query](lists-that-fit.md#what-older-files-are-needed-for) |
+
+**Wrong guesses.** That the store would saturate late in the run: it gave at most 370 MB/s over a minute. That replacing the worst machines would give a quiet run.
