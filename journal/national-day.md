@@ -462,16 +462,16 @@ Gateways were 9 to 15% cheaper on a slice, and that did not show here. The runs 
 | --- | --: | --: | --: | --- |
 | A cut's parts are acknowledged, ms: typical | 21 | 33 | 46 | In 83% a log leader's receipt. One leader was last in 52% |
 | The slowest 1% | 69 | 111 | 231 | An echo's p99 was 29 ms |
-| A zone's or a device's read, by nodes, ms: typical | 8 | 21 | 36 | Four of the five nodes whose hosts took most were last in 74% |
+| A zone's or a device's read, by nodes, ms: typical | 8 | 21 | 36 | The four nodes whose hosts took most were last in 74% |
 | The slowest 1% | 68 | 149 | 618 | The seventh run had 3,101 |
 | A read of the fleet, s: typical | 0.08 | 0.22 | 0.41 | The same four, in 80% |
 | The slowest 1% | 0.44 | 2.1 | 8.1 | In 12% of all, a region had moved and was asked again, which added 1.6 s |
 | A storage machine is killed: heirs have replayed, s | 3 | 3 | 3 | Nine heirs shared it |
-| One falls silent; loses power | 5; 4 | 6; 5 | 6; 5 | The verdict came after 1.8 to 2.4 s |
+| One falls silent; loses power | 5; 4 | 6; 5 | 6; 5 | The faults struck a second late, and their verdicts took 1.5 and 0.9 s |
 | A zone is lost, with every log leader and the active controller | 6 | 9 | 9 | The two heirs whose hosts took most. The seventh run had 21 |
 | The store returns: nodes have uploaded their backlog, s | 93 | 99 | 103 | The node whose host took half of its cores |
 
-Inside its gateway a write took 41 ms, or 181 at the p99: a typical 13 for the tick and 24 for receipts. A storage node on a quiet host now paused for 14 to 18 ms, against 25, and for 1.1 to 1.7% of the time. A log leader's longest pause was 16 ms.
+Inside its gateway a write took 41 ms, or 181 at the p99: a typical 13 for the tick and 24 for receipts. A storage node on a quiet host now paused for 14 to 18 ms, against 25, and for 1.1 to 1.7% of the time. The two log leaders that we looked at paused for 16 ms at most.
 
 ### The answers
 
@@ -482,7 +482,7 @@ Inside its gateway a write took 41 ms, or 181 at the p99: a typical 13 for the t
    The 7.4 s after a log leader's loss of power came 30 s later, when a host took half of one gateway. That gateway refused 583 writes, and 47 more in the outage.
 3. **Writes and rules outlasted nine minutes without the store.** No rule failed, against 70 in the sixth run, and the longest took 7.8 s. Panels need older files, so 98,000 failed. The log grew to 148 GB on nine disks, and 14 GB were spilled.
    One generator, whose host took 1.6 of its 4 cores, had a sender 21 s behind. The other three had 1.5 s then.
-   A storage machine was killed in the tenth minute. No write was refused, and the longest took 2.5 s. Its regions had no followers, so about 6,000 rules failed. Some waited 28 s first, where the manual promises 3.
+   A storage machine was killed in the tenth minute. No write was refused, and the longest took 2.5 s. Its regions had no followers, so about 6,000 rules failed. Others waited for up to 29 s, around the store's return.
    The store's return held writes for 3.0 s, and for 6.5 s when the most starved node was taken for dead.
 
 The cold start refused 41,000 writes, and took 185 s to settle.
