@@ -19,3 +19,6 @@ These were found by reading, in the simulator or in a few runs, and have no scri
 - A region that stalls its leaders only later than 5 s after its replay is not held. A harmless one can be held if two storage nodes die often.
 - A forced recovery may keep an entry that was never committed, if every entry that replaced it is lost.
 - With slow log disks, `NewTopicTest` has once seen topic 0 reported as short of replicas during a split.
+- Thirty minutes into a crowded run of the fault suite, exports [took 11 to 29 s](promise-check-of-0.9.0.md) while a node's link lost packets. Two short runs did not show it.
+- By reading: a slow storage node keeps its regions when only the active controller lacks the store. While rules fill a node's places for scans, one long panel holds up the other panels.
+- `restore` says "never purged" of a delete that the routine purge took, and "erased" of one that `--keep-deletes` kept.

@@ -238,7 +238,7 @@ The 296 scripts of bugs that earlier releases fixed were tried at 3ff8f5a5, five
 | No verdict, since Debian's `vmalert` lacks its flags | 1 |
 | Not run, since they need 0.4.0, 0.6.0 or an SDK | 10 |
 
-Only 47 were also run with `--control`, and those held.
+Only 47 were also run with `--control`, and those held. At 6aebbdd7, after the speed work, 29 were drawn at random and run again. One needs an old release, and the others held.
 
 | Adapted copy | Verdict |
 | --- | --- |
