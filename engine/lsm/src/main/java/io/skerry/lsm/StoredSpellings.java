@@ -19,13 +19,27 @@ import org.agrona.collections.LongHashSet;
  */
 record StoredSpellings(RegionView view) {
   /** Decides a buffer's names, given a way to search what is older. */
+  /** Each search passes over the buffers, so it must grow with them. The flush has this heap. */
+  private static final int SEARCH_SHARE = 4;
+
+  private static final int SEARCH_BYTES_MAX = 128 << 20;
+
+  private record Searches(int batchBytes) implements ScanGuard {
+    @Override
+    public void check() {}
+  }
+
   private interface Namer {
     BufferContents name(BufferContents buffer, Consumer<SpellingSearch> older);
   }
 
   /** Blocks. Decides all names of the view's buffers, for good. */
   void nameAll() {
-    named(view.buffers(), ScanGuard.NONE, (buffer, older) -> buffer.named(older, ScanGuard.NONE));
+    long bytes = view.buffers().stream().mapToLong(BufferSnapshot::memoryBytes).max().orElse(0);
+    var guard =
+        new Searches(
+            Math.clamp(bytes / SEARCH_SHARE, ScanGuard.NONE.batchBytes(), SEARCH_BYTES_MAX));
+    named(view.buffers(), ScanGuard.NONE, (buffer, older) -> buffer.named(older, guard));
   }
 
   /** May block. So many of the oldest buffers, in which a selection's series have their names. */

@@ -23,6 +23,9 @@ final class BufferFlush {
   /** For each field of a schema: its place among the names, and its metric's entry in the file. */
   static final int HEAP_PER_FIELD = SortedFields.HEAP_PER_FIELD + 64;
 
+  /** Runs that take less are not worth {@link SharedCuts}. Senders on the clock make few. */
+  private static final int UNCUT_RUN_BYTES = 2 << 20;
+
   private static final int PLACE_SHIFT = 24;
   private static final int METRIC_SHIFT = 2 * PLACE_SHIFT;
   private static final long FIELD_MASK = (1 << PLACE_SHIFT) - 1;
@@ -186,18 +189,54 @@ final class BufferFlush {
   /** For a key whose streams share a metric, as when a correction has only some of the fields. */
   private void writeInterleaved(FlushPass pass, int rank, int from, int to) {
     long[] fields = fieldsByMetric(pass, from, to);
-    for (int next = 0; next < fields.length; ) {
-      long metricInPass = fields[next] >>> METRIC_SHIFT;
+    // Two streams share one set of series at most.
+    boolean mayCut = to - from > 2 && file.runHeapBytes() > UNCUT_RUN_BYTES;
+    long[] cuts = mayCut ? cutsOf(fields, from) : SharedCuts.NONE;
+    for (int first = 0, end; first < fields.length; first = end) {
+      end = seriesEnd(fields, first);
       var series = new SeriesRows(ScanGuard.NONE);
-      for (; next < fields.length && fields[next] >>> METRIC_SHIFT == metricInPass; next++) {
-        int place = from + (int) (fields[next] >>> PLACE_SHIFT & FIELD_MASK);
+      for (int next = first; next < end; next++) {
+        int place = from + placeIn(fields[next]);
         int field = (int) (fields[next] & FIELD_MASK);
         series.addStream(blocksAt(place), slotAt(place), contents.rowCount, field);
       }
       column.clear();
       series.read(Long.MIN_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE, column);
-      file.addPoints(pass.column(pass.firstMetric() + (int) metricInPass), rank, column);
+      int metric = pass.firstMetric() + (int) (fields[first] >>> METRIC_SHIFT);
+      file.addPoints(pass.column(metric), rank, column, end - first > 1 ? cuts : SharedCuts.NONE);
     }
+  }
+
+  private long[] cutsOf(long[] fields, int from) {
+    var cuts = new SharedCuts(stream -> timesAt(from + stream));
+    for (int first = 0, end; first < fields.length; first = end) {
+      end = seriesEnd(fields, first);
+      if (end - first > 1) {
+        cuts.addSeries(Arrays.stream(fields, first, end).mapToInt(BufferFlush::placeIn).toArray());
+      }
+    }
+    return cuts.choose();
+  }
+
+  private long[] timesAt(int place) {
+    LongStream.Builder times = LongStream.builder();
+    chunks.start(blocksAt(place), slotAt(place), contents.rowCount);
+    for (int points = chunks.next(); points > 0; points = chunks.next()) {
+      Arrays.stream(chunks.times(), 0, points).forEach(times);
+    }
+    return times.build().toArray();
+  }
+
+  private static int seriesEnd(long[] fields, int first) {
+    int end = first + 1;
+    while (end < fields.length && fields[end] >>> METRIC_SHIFT == fields[first] >>> METRIC_SHIFT) {
+      end++;
+    }
+    return end;
+  }
+
+  private static int placeIn(long field) {
+    return (int) (field >>> PLACE_SHIFT & FIELD_MASK);
   }
 
   /** Each is a metric of the pass, above a place after the first, above a field. They ascend. */

@@ -215,6 +215,9 @@ final class BufferScan implements SourceScan {
   }
 
   private long latestOf(int at) {
+    if (groups.mayReopen(selected.get(at + STREAM))) {
+      return groupOf(at).latest(slotOf(at), minNanos, maxNanos);
+    }
     return (long) selected.get(at + LATEST) << Integer.SIZE | selected.get(at + LATEST + 1);
   }
 
@@ -316,8 +319,9 @@ final class BufferScan implements SourceScan {
     for (int place = metricStart; place < metricEnd; place++) {
       int at = lastSelectedOfSchema[fields.schema(place)] - 1;
       for (; at >= 0; at = selected.get(at + EARLIER) - 1) {
-        SortedRows rows = groupOf(at).partOf(latestOf(at));
-        int row = (int) latestOf(at);
+        long latest = latestOf(at);
+        SortedRows rows = groupOf(at).partOf(latest);
+        int row = (int) latest;
         long nanos = rows.nanos(row);
         if (sink.wants(selected.get(at), nanos)) {
           rows.readValue(row, fields.field(place), point, 0);

@@ -25,7 +25,7 @@ final class SelectedStreams {
 
   /** Hears how many keys will be asked about. */
   void prepareFor(int keyCount, ScanGuard guard) {
-    if ((long) RECORDS_PER_MISS * keyCount >= contents.keyLimit) {
+    if ((long) RECORDS_PER_MISS * keyCount >= Math.max(contents.keyLimit, contents.groupCount)) {
       readAllRecords(null, guard);
     }
   }

@@ -8,6 +8,7 @@ import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.coding.ChunkLimit;
 import io.skerry.lsm.coding.Column;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -88,6 +89,11 @@ public final class FileWriter {
         + waitingHeapBytes;
   }
 
+  /** The part of that heap which the runs of times take. */
+  public long runHeapBytes() {
+    return runs.heapBytes();
+  }
+
   /** Returns the run for a chunk's strictly ascending times. */
   public int addTimes(long[] times, int from, int count) {
     return runs.add(times, from, count);
@@ -114,6 +120,20 @@ public final class FileWriter {
     int added = addFullChunks(metric, keyRank, points);
     if (added < points.size()) {
       addChunk(metric, keyRank, points, added, points.size() - added);
+    }
+  }
+
+  /** The same, but a chunk also begins at each of some ascending times. */
+  public void addPoints(ColumnWriter metric, int keyRank, Column points, long[] cuts) {
+    long[] times = points.times();
+    for (int from = 0, end; from < points.size(); from = end) {
+      end = Math.min(points.size(), from + limit.pointsFrom(points, from));
+      int next = Math.abs(Arrays.binarySearch(cuts, times[from]) + 1);
+      if (next < cuts.length) {
+        int at = Arrays.binarySearch(times, from, end, cuts[next]);
+        end = at < 0 ? ~at : at;
+      }
+      addChunk(metric, keyRank, points, from, end - from);
     }
   }
 
