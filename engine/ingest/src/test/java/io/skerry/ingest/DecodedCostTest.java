@@ -8,7 +8,10 @@ import com.sun.management.ThreadMXBean;
 import io.opentelemetry.proto.collector.metrics.v1.ExportMetricsServiceRequest;
 import io.opentelemetry.proto.common.v1.AnyValue;
 import io.opentelemetry.proto.metrics.v1.AggregationTemporality;
+import io.opentelemetry.proto.metrics.v1.Gauge;
+import io.opentelemetry.proto.metrics.v1.Metric;
 import io.opentelemetry.proto.metrics.v1.ResourceMetrics;
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.RemoteWrites.Series;
 import io.skerry.ingest.otlp.OtlpEncoding;
@@ -114,6 +117,34 @@ class DecodedCostTest {
     assertThat(rows.heapBytes()).isLessThan(Limits.ROWS_BYTES);
     parser.setRepeatingRowsBytes(20 << 20);
     assertTooLarge(() -> otlp(body), (20 << 20) + " bytes");
+  }
+
+  @Test
+  void scopesCostNothingUnlessTheyHaveMetricsAndThenCountTheirResource() {
+    var resource = gauges(1);
+    IntStream.range(0, 250).forEach(n -> addAttribute(resource, "k" + n, "v".repeat(50)));
+    IntStream.range(0, 100_000).forEach(_ -> resource.addScopeMetricsBuilder());
+    assertThat(otlp(request(resource)).rows().points()).isOne();
+    resource.getScopeMetricsBuilderList().forEach(scope -> scope.addMetricsBuilder());
+    assertTooLarge(() -> otlp(request(resource)), Limits.SPELLED_BYTES + " bytes");
+  }
+
+  @Test
+  void aMetricsNameCountsForEachOfItsData() {
+    var metric = new ByteWriter();
+    metric.write(Slice.of(Metric.newBuilder().setName("n".repeat(1000)).build().toByteArray()));
+    byte[] gauge = Metric.newBuilder().setGauge(Gauge.getDefaultInstance()).build().toByteArray();
+    IntStream.range(0, 600_000).forEach(_ -> metric.write(Slice.of(gauge)));
+    Slice body = metric.slice();
+    // The library would merge the data, so the metric, scope and resource are wrapped by hand.
+    for (int field : new int[] {2, 2, 1}) {
+      var parent = new ByteWriter();
+      parent.writeByte(field << 3 | 2);
+      parent.writeSized(body);
+      body = parent.slice();
+    }
+    Slice request = body;
+    assertTooLarge(() -> otlp(request), Limits.SPELLED_BYTES + " bytes");
   }
 
   @Test

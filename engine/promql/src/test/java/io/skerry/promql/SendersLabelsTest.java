@@ -78,6 +78,41 @@ class SendersLabelsTest {
         .containsExactly("{pid=\"2\"}=3.0");
   }
 
+  /** With no hash, as under Prometheus' naming, series have all labels of their resource. */
+  @ParameterizedTest
+  @ValueSource(strings = {"r", ""})
+  void infoGivesNoSeriesTheLabelsOfAnotherResourceOrDb(String hash) {
+    Labels service = Labels.of("job", "shop", "otel_resource", hash);
+    List<Labels> resources =
+        List.of(
+            service.with("host", "h1"),
+            service.with("host", "h2").with("tariff", "night"),
+            service.with("host", "h2"),
+            service.with("host", "h1").with("db", "a"),
+            service.with("host", "h1").with("db", "b").with("tariff", "day"));
+    for (int index = 0; index < resources.size(); index++) {
+      Labels resource = resources.get(index);
+      store.add(resource.with("__name__", "m"), 0, index);
+      store.add(resource.with("__name__", "target_info").with("sdk", hash), index % 2, 1);
+    }
+    store.add(service.with("__name__", "m").with("host", "x").with("exported_host", "h1"), 0, 9);
+    assertThat(describe(run(store, "max without (sdk) (info(m))", true)))
+        .isEqualTo(describe(run(store, "max without (sdk) (m)", true)));
+    assertThat(describe(run(store, "count by (sdk) (info(m))", true)))
+        .containsExactly(hash.isEmpty() ? "{}=6.0" : "{sdk=\"r\"}=6.0");
+  }
+
+  @Test
+  void infoOfAScrapedTargetIsThatOfItsDb() {
+    for (String db : List.of("a", "b")) {
+      Labels target = Labels.of("job", "shop", "instance", "i", "db", db);
+      store.add(target.with("__name__", "m"), 0, 1);
+      store.add(target.with("__name__", "target_info").with("owner", db), db.charAt(0), 1);
+    }
+    assertThat(describe(run(store, "sum by (owner) (info(m{db='a'}))", true)))
+        .containsExactly("{owner=\"a\"}=1.0");
+  }
+
   @Test
   void aRateOfDeltasWarns() {
     for (String query : List.of("rate(t_delta_count[1m])", "increase({'a.b_delta'}[1m])")) {

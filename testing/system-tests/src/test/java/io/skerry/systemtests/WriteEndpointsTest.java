@@ -238,6 +238,22 @@ class WriteEndpointsTest {
   }
 
   @Test
+  void remoteWrite1SaysWhatItStoredOnlyOfAPartialWrite() throws Exception {
+    for (boolean partial : List.of(false, true)) {
+      ByteWriter series = new ByteWriter();
+      series.write(Slice.of("\n\17\n\10__name__\22\3one\22\2\20\1".getBytes(UTF_8)));
+      series.write(Slice.of(partial ? new byte[] {0x22, 0} : new byte[0]));
+      ByteWriter request = new ByteWriter();
+      request.writeByte(0x0A);
+      request.writeSized(series.slice());
+      var response = post("/api/v1/write", snappy(request), "Content-Encoding", "snappy");
+      assertThat(response.statusCode()).isEqualTo(partial ? 400 : 204);
+      assertThat(response.headers().allValues("X-Prometheus-Remote-Write-Samples-Written"))
+          .isEqualTo(partial ? List.of("1") : List.of());
+    }
+  }
+
+  @Test
   void agentsGetTheirHandshake() throws Exception {
     assertThat(send(request("/ping").build()).statusCode()).isEqualTo(204);
     assertThat(send(request("/health").build()).body()).contains("\"status\":\"pass\"");
@@ -490,6 +506,10 @@ class WriteEndpointsTest {
     }
     request.writeByte(0x2A);
     request.writeSized(series.slice());
+    return snappy(request);
+  }
+
+  private static byte[] snappy(ByteWriter request) {
     byte[] packed = new byte[256];
     return Arrays.copyOf(
         packed,

@@ -50,6 +50,9 @@ final class Parsers {
   /** Unless a request is small, an HTTP thread does not begin it if it may take longer. */
   private static final long QUICK_NANOS = 10_000_000;
 
+  /** A body can hide how much work it is, so an HTTP thread hands it on after this long. */
+  private static final long IN_PLACE_NANOS = 10 * QUICK_NANOS;
+
   /** The gateway keeps room for requests of about this size, so they do not wait for the loop. */
   private static final int SMALL_BYTES = 64 << 10;
 
@@ -68,6 +71,13 @@ final class Parsers {
   /** Breaks off a request that proves to be large, on a thread that does not take those. */
   private static final class LargeException extends RuntimeException {
     LargeException() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** Breaks off a request that proves to be slow, on an HTTP thread. */
+  private static final class SlowException extends RuntimeException {
+    SlowException() {
       super(null, null, false, false);
     }
   }
@@ -138,7 +148,7 @@ final class Parsers {
       try {
         Entry entry = queue.take();
         if (awaitLease.test(entry.arrivedNanos() + ParseQueue.MAX_WAIT_NANOS)) {
-          parse(workers.get(), entry);
+          parse(workers.get(), entry, Long.MAX_VALUE);
         } else {
           entry.job().refuse(SettingsLease.NOT_HELD);
         }
@@ -223,7 +233,7 @@ final class Parsers {
     boolean backFill = !(inPlace && (calm || tiny)) && isBackFill(job, body, startNanos);
     var entry = new Entry(job, body, expectedBytes, arrivedNanos, backFill);
     if (inPlace && !backFill) {
-      parse(self, entry);
+      parse(self, entry, IN_PLACE_NANOS);
       self.spentNanos += System.nanoTime() - startNanos;
     } else {
       (expectedBytes > Limits.LARGE_BYTES ? large : ordinary).add(entry);
@@ -248,7 +258,7 @@ final class Parsers {
     return pace != null && expectedBytes * pace <= QUICK_NANOS;
   }
 
-  private void parse(Worker worker, Entry entry) {
+  private void parse(Worker worker, Entry entry, long nanosMax) {
     Job job = entry.job();
     long startNanos = System.nanoTime();
     if (entry.nanosLeft() <= 0) {
@@ -262,8 +272,11 @@ final class Parsers {
     }
     worker.parser.setWatch(
         () -> {
-          if (System.nanoTime() - entry.arrivedNanos() >= LATE_NANOS) {
+          long nowNanos = System.nanoTime();
+          if (nowNanos - entry.arrivedNanos() >= LATE_NANOS) {
             throw new LateException();
+          } else if (nowNanos - startNanos >= nanosMax) {
+            throw new SlowException();
           }
         });
     try {
@@ -275,6 +288,8 @@ final class Parsers {
       }
     } catch (LargeException _) {
       large.add(entry);
+    } catch (SlowException _) {
+      ordinary.add(entry);
     } catch (LateException _) {
       job.refuse(OVERLOADED + ", and could not parse the request in time");
     }
@@ -282,6 +297,8 @@ final class Parsers {
 
   /** Whether a parser threw this to break a request off. It must be passed on. */
   static boolean breaksOff(RuntimeException thrown) {
-    return thrown instanceof LargeException || thrown instanceof LateException;
+    return thrown instanceof LargeException
+        || thrown instanceof SlowException
+        || thrown instanceof LateException;
   }
 }

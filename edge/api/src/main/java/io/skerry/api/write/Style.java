@@ -10,6 +10,7 @@ import tools.jackson.databind.json.JsonMapper;
 sealed interface Style {
   Style PLAIN = new Plain();
   Style LINES = new Lines();
+  Style REMOTE_WRITE_1 = new RemoteWrite1();
   Style REMOTE_WRITE_2 = new RemoteWrite2();
 
   /** The good points are durable, and {@code rejected} lines, series or points were bad. */
@@ -71,6 +72,22 @@ sealed interface Style {
     public void failed(HttpExchange exchange, int status, String cause) {
       boolean mayPass = status >= 500;
       PLAIN.failed(exchange, status, mayPass || cause.startsWith(PHRASE) ? cause : cause + ENDING);
+    }
+  }
+
+  /**
+   * Prometheus 3 reads the headers of 2.0 here too. Without them it takes a partial write for lost,
+   * and with them it would count a success's exemplars as failures.
+   */
+  record RemoteWrite1() implements Style {
+    @Override
+    public void stored(HttpExchange exchange, int points, int rejected, String causes) {
+      (rejected == 0 ? PLAIN : REMOTE_WRITE_2).stored(exchange, points, rejected, causes);
+    }
+
+    @Override
+    public void failed(HttpExchange exchange, int status, String cause) {
+      PLAIN.failed(exchange, status, cause);
     }
   }
 

@@ -166,7 +166,7 @@ record WriteParameters(HttpExchange exchange) {
 
   /** The answer that the sender expects, however the request ends. */
   Style remoteWriteStyle() {
-    return proto().equals(PROTO_2) ? Style.REMOTE_WRITE_2 : Style.PLAIN;
+    return proto().equals(PROTO_2) ? Style.REMOTE_WRITE_2 : Style.REMOTE_WRITE_1;
   }
 
   private String proto() {

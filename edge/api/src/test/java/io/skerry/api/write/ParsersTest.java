@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -66,37 +67,67 @@ class ParsersTest {
     return outcome;
   }
 
+  /** Tells on which thread its work came to an end. */
+  private static Parsers.Job jobOf(
+      String kind, CompletableFuture<Thread> thread, Consumer<WriteParser> work) {
+    return new Parsers.Job() {
+      @Override
+      public void parse(WriteParser parser, Slice body) {
+        work.accept(parser);
+        thread.complete(Thread.currentThread());
+      }
+
+      @Override
+      public void refuse(String cause) {
+        thread.completeExceptionally(new AssertionError(cause));
+      }
+
+      @Override
+      public boolean isBackFill(Slice body) {
+        return false;
+      }
+
+      @Override
+      public String kind() {
+        return kind;
+      }
+    };
+  }
+
   /** Returns whether the request was parsed on the thread that submitted it. */
   private boolean parsedInPlace(String kind, Duration parsing) throws Exception {
     var thread = new CompletableFuture<Thread>();
     Parsers.Job job =
-        new Parsers.Job() {
-          @Override
-          public void parse(WriteParser parser, Slice body) {
-            for (long end = System.nanoTime() + parsing.toNanos(); System.nanoTime() < end; ) {
-              LockSupport.parkNanos(end - System.nanoTime());
-            }
-            thread.complete(Thread.currentThread());
-          }
-
-          @Override
-          public void refuse(String cause) {
-            thread.completeExceptionally(new AssertionError(cause));
-          }
-
-          @Override
-          public boolean isBackFill(Slice body) {
-            return false;
-          }
-
-          @Override
-          public String kind() {
-            return kind;
-          }
-        };
+        jobOf(
+            kind,
+            thread,
+            _ -> {
+              for (long end = System.nanoTime() + parsing.toNanos(); System.nanoTime() < end; ) {
+                LockSupport.parkNanos(end - System.nanoTime());
+              }
+            });
     long arrived = System.nanoTime() + Duration.ofHours(1).toNanos();
     parsers.submit(job, Slice.of(new byte[ORDINARY_BYTES]), ORDINARY_BYTES, arrived);
     return thread.get().equals(Thread.currentThread());
+  }
+
+  @Test
+  void aTinyBodyThatProvesSlowLeavesItsHttpThread() throws Exception {
+    Thread http = Thread.currentThread();
+    Slice badLines = Slice.of("x\n".repeat(5000).getBytes(UTF_8));
+    var thread = new CompletableFuture<Thread>();
+    Parsers.Job job =
+        jobOf(
+            "slow",
+            thread,
+            parser -> {
+              long end = System.nanoTime() + Duration.ofSeconds(5).toNanos();
+              while (Thread.currentThread().equals(http) && System.nanoTime() < end) {
+                parser.lineProtocol(badLines, false, Precision.NANOSECONDS, RequestLabels.NONE, 1);
+              }
+            });
+    parsers.submit(job, badLines, 1, System.nanoTime() + Duration.ofHours(1).toNanos());
+    assertThat(thread.get()).isNotEqualTo(http);
   }
 
   @Test

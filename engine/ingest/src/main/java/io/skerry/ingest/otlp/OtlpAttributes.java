@@ -74,6 +74,7 @@ final class OtlpAttributes {
     attributes.clear();
     in.position = fields.offset();
     while (in.seek(attributeTag, fields.end())) {
+      effort.step();
       readAttribute(in.readEnd(fields.end()));
     }
   }

@@ -200,7 +200,7 @@ public final class OtlpJson {
   private double number() throws Flaw {
     if (json.currentToken().isNumeric()) {
       expect(Double.isFinite(json.getDoubleValue()) || json.isNaN(), "a number of a float's size");
-      return json.getDoubleValue();
+      return signed(json.getDoubleValue());
     }
     String text = json.getString();
     if (text.equals("NaN") || text.equals("Infinity") || text.equals("-Infinity")) {
@@ -208,7 +208,12 @@ public final class OtlpJson {
     }
     double number = decimal().doubleValue();
     expect(Double.isFinite(number), "a number of a float's size");
-    return number;
+    return signed(number);
+  }
+
+  /** Neither an integer nor a decimal has the sign of {@code -0}. */
+  private double signed(double number) {
+    return number == 0 && json.getString().startsWith("-") ? -0.0 : number;
   }
 
   private long enumeration(FieldDescriptor descriptor) throws Flaw {

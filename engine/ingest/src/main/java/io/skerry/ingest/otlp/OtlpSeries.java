@@ -77,6 +77,7 @@ final class OtlpSeries {
 
   /** Throws if no point of the scope could be stored. */
   void beginScope(LabelSet scope) throws Flaw {
+    points.effort().spell(resource.onSeries().keyLength());
     scopeAndResource = scope.over(resource.onSeries());
     if (scopeAndResource.size() > Limits.LABELS) {
       throw new Flaw(Output.TOO_MANY_LABELS);
@@ -228,8 +229,11 @@ final class OtlpSeries {
     if (!keys.takes(bound)) {
       points.checkIsTimely(name, keyOf(keys.labelOf(bound).over(pointLabels())), nanos);
     } else if (points.mayBeUntimely(nanos)) {
-      points.checkIsTimely(name, Objects.requireNonNull(keys.with(bound)), nanos);
+      Slice key = Objects.requireNonNull(keys.with(bound));
+      points.effort().spell(key.length());
+      points.checkIsTimely(name, key, nanos);
     }
+    points.effort().step();
   }
 
   /** The same for one of its buckets or quantiles. */

@@ -85,6 +85,7 @@ final class OtlpWalk {
   private final OtlpNamesakes namesakes = new OtlpNamesakes();
 
   private OtlpResource resource = OtlpResource.NONE;
+  private long resourceHash;
   private String warning = "";
 
   /** Why no point of the current resource and scope can be stored, if that is so. */
@@ -124,6 +125,7 @@ final class OtlpWalk {
     try {
       attributes.read(in.find(RESOURCE, in.position, end), RESOURCE_ATTRIBUTES);
       resource = OtlpResource.of(attributes, naming, points::isRouting);
+      resourceHash = 31 * resource.service().hash() + resource.onSeries().hash();
       series.beginResource(resource);
     } catch (Flaw flaw) {
       resourceRefusal = "its resource is refused: " + flaw.getMessage();
@@ -138,7 +140,7 @@ final class OtlpWalk {
   private void readScope(int end) {
     points.effort().step();
     try {
-      if (refusal == null) {
+      if (refusal == null && has(METRICS, end)) {
         beginScope(in.find(SCOPE, in.position, end), in.find(SCHEMA_URL, in.position, end));
       }
     } catch (Flaw flaw) {
@@ -162,8 +164,7 @@ final class OtlpWalk {
             .over(LabelSet.of("otel_scope_schema_url", checkedString(schemaUrl)))
             .over(scopeAttributes.labels());
     series.beginScope(labels);
-    long sender = 31 * resource.service().hash() + resource.onSeries().hash();
-    namesakes.beginScope(31 * sender + labels.hash());
+    namesakes.beginScope(31 * resourceHash + labels.hash());
   }
 
   private void readMetric(int end) {
@@ -186,13 +187,14 @@ final class OtlpWalk {
   }
 
   private void readData(int type, Slice name, Slice unit, int end) {
+    points.effort().step();
     Names metric;
     try {
       Kind kind = kindOf(type, end);
       rows.beginMetric(kind == Kind.DELTA);
       NamedMetric named = namesOf(new SentMetric(name, unit, kind, type));
       metric = named.names;
-      if (hasPoints(end)) {
+      if (has(POINTS, end)) {
         checkNamesakes(name, named.claim);
       }
     } catch (Flaw flaw) {
@@ -203,6 +205,7 @@ final class OtlpWalk {
       return;
     }
     while (in.seek(POINTS, end)) {
+      points.effort().step();
       int pointEnd = in.readEnd(end);
       try {
         readPoint(type, metric, in.position, pointEnd);
@@ -213,9 +216,9 @@ final class OtlpWalk {
     }
   }
 
-  private boolean hasPoints(int end) {
+  private boolean has(int tag, int end) {
     int start = in.position;
-    boolean found = in.seek(POINTS, end);
+    boolean found = in.seek(tag, end);
     in.position = start;
     return found;
   }
@@ -269,11 +272,13 @@ final class OtlpWalk {
   }
 
   private NamedMetric namesOf(SentMetric sent) throws Flaw {
+    int length = sent.name.length() + sent.unit.length();
+    if (length > 2 * Limits.NAME_BYTES) {
+      throw new Flaw(Output.NAME_TOO_LONG);
+    }
+    points.effort().spell(length);
     NamedMetric known = names.get(sent);
     if (known == null) {
-      if (sent.name.length() + sent.unit.length() > 2 * Limits.NAME_BYTES) {
-        throw new Flaw(Output.NAME_TOO_LONG);
-      }
       var made =
           new Names(naming.metric(checkedString(sent.name), checkedString(sent.unit), sent.kind));
       if (made.plain().isEmpty()) {

@@ -84,6 +84,14 @@ class ExactNamesTest {
         .doesNotContainAnyElementsOf(Point.all(parsed).getFirst().labels().values());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"-0", "'-0'", "-0.0", "'-0.0'", "-0e0"})
+  void aNegativeZeroKeepsItsSign(String zero) {
+    String gauge = GAUGE.replace("'asInt':1", "'asDouble':" + zero);
+    assertThat(Point.all(parse(Map.of(), metric("g", gauge))))
+        .containsExactly(new Point("g", Map.of(), 1, -0.0));
+  }
+
   @Test
   void aDescriptionThatFitsNoTargetInfoIsRefused() {
     var resource = Map.of("os.description", "x".repeat(9000), "site", "y".repeat(9000));

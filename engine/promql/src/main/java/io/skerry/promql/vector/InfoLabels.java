@@ -20,7 +20,7 @@ public final class InfoLabels {
 
   /** The same with the label that tells apart OTLP's resources of one job and instance. */
   private static final Grouping RESOURCE =
-      new Grouping(false, List.of("instance", "job", "otel_resource"));
+      new Grouping(false, List.of("instance", "job", InfoFit.RESOURCE_LABEL));
 
   private final List<Matcher> onName;
   private final List<Matcher> onData;
@@ -54,7 +54,8 @@ public final class InfoLabels {
         if (onName.stream().allMatch(matcher -> matcher.matches(row.labels().metric()))) {
           result.add(row, row);
         } else {
-          divide(row, byTarget.getOrDefault(RESOURCE.of(row.labels()), List.of()), result);
+          List<Row> ofTarget = byTarget.getOrDefault(RESOURCE.of(row.labels()), List.of());
+          divide(row, InfoFit.candidates(row.labels(), ofTarget), result);
         }
       }
       return result.rows();
