@@ -6,7 +6,7 @@
 
   <groupId>io.skerry</groupId>
   <artifactId>skerry-parent</artifactId>
-  <version>0.9.0</version>
+  <version>0.10.0</version>
   <packaging>pom</packaging>
   <description>Skerry: time-series storage on a shared, replicated log</description>
 

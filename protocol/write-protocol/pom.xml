@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.skerry</groupId>
     <artifactId>skerry-parent</artifactId>
-    <version>0.9.0</version>
+    <version>0.10.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 

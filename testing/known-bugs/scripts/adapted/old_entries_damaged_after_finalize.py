@@ -4,13 +4,13 @@
 --control begins on 0.8.0.
 """
 import glob, shutil
-from lib import BIN, Cluster, ms, pass_through, release, release_0_7, until, verdict
+from lib import BIN, Cluster, ms, pass_through, release, release_0_7, release_0_8, until, verdict
 
 c = Cluster(n=(3, 1, 1, 1), regions=8, init=['--topics', '1'], bin=release_0_7())
 now = ms()
 for step, text in enumerate(('first', 'DAMAGE-HERE', 'last')):
     assert until(lambda: c.write(f'note v="{text}" {now + step}\n' + ''.join(f'm,k={k} v={step} {now + step}\n' for k in range(80)))[0] == 204)
-pass_through(c, release('0cf33f38'), BIN)
+pass_through(c, release_0_8(), release(), BIN)
 region = lambda series: c.get('/admin/locate?series=' + series.replace('"', '%22').replace('{', '%7B').replace('}', '%7D'))['region']
 beside = {k for k in range(80) if region(f'm_v{{k="{k}"}}') == region('note_v')}
 c.down()

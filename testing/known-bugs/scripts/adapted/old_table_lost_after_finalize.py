@@ -4,7 +4,7 @@
 --control begins on 0.8.0.
 """
 import glob, os
-from lib import BIN, Cluster, ms, pass_through, release, release_0_7, until, verdict
+from lib import BIN, Cluster, ms, pass_through, release, release_0_7, release_0_8, until, verdict
 
 c = Cluster(n=(3, 2, 1, 1), regions=1, bin=release_0_7())
 at = ms()
@@ -12,7 +12,7 @@ write = lambda n: c.write('\n'.join(f'meter,id=m{i} kwh={n} {at + n}' for i in r
 assert until(lambda: write(0), 30)
 assert c.post('/admin/flush')[0] == 200
 tables = glob.glob(c.store + '/regions/0/*.table')
-pass_through(c, release('0cf33f38'), BIN)
+pass_through(c, release_0_8(), release(), BIN)
 assert write(1)
 lost = max(tables, key=lambda name: os.path.exists(name) and os.path.getsize(name))
 if os.path.exists(lost):

@@ -8,7 +8,7 @@ import os, shutil, time
 from lib import BIN, CONTROL, DATA, Cluster, ms, release, until, verdict
 import glob
 
-c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica'], bin=release(), start=False)
+c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica', '--replica-interval', '1h'], bin=release(), start=False)
 c.bin = BIN
 c.up()
 at = ms()

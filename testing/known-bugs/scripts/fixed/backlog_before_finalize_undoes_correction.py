@@ -6,7 +6,7 @@ which at level 4 dropped the correction. --control finalizes first.
 import time
 from lib import BIN, CONTROL, Cluster, ms, release, until, verdict
 
-c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica'], bin=release())
+c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica', '--replica-interval', '1h'], bin=release())
 c.down()
 c.bin = BIN
 c.up()

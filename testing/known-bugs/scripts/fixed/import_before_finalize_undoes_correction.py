@@ -11,7 +11,7 @@ assert until(lambda: c.write('\n'.join(f'{name}{line} {at}' for name in 'ab' for
 lines = req(c.http('g1'), 'GET', '/api/v1/export?' + q(match='a_kw', exact='true'))[1]
 assert c.run('backup', '--url', c.url(), '--to', DATA + '/backups')[0] == 0
 c.down()
-d = Cluster('d', 9600, n=(3, 1, 1, 1), regions=1, bin=release(), init=['--replica-label', 'replica'], start=False)
+d = Cluster('d', 9600, n=(3, 1, 1, 1), regions=1, bin=release(), init=['--replica-label', 'replica', '--replica-interval', '1h'], start=False)
 upgrade(d)
 assert until(lambda: d.post('/api/v1/import', lines)[0] == 204, 30)
 code, text = d.run('restore', '--from', DATA + '/backups', '--match', 'b_kw', '--url', d.url())

@@ -2,7 +2,6 @@ package io.skerry.series;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.skerry.base.format.Feature;
 import io.skerry.series.regex.Regex;
 import io.skerry.series.regex.RequiredTexts;
 import java.util.List;
@@ -44,11 +43,6 @@ public final class Matcher {
    * voids, and that of points with no mark comes last, so that it also wins below that level.
    */
   public static final Matcher COPIES_AS_STORED = new Matcher(Type.REGEX, "", "(.*)").asOnReplica();
-
-  /** The one of those two that suits an import at a format level. */
-  public static Matcher copiesFor(int formatLevel) {
-    return Feature.FIXED_RANK.isOnAt(formatLevel) ? COPIES_AS_STORED : COPIES_FOR_IMPORT;
-  }
 
   private static final String UP_TO_REVISION = "revision<=";
 

@@ -2,7 +2,6 @@ package io.skerry.ingest;
 
 import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.Slice;
-import io.skerry.base.format.Feature;
 import io.skerry.ingest.body.Input;
 import io.skerry.ingest.json.BucketRows;
 import io.skerry.ingest.json.JsonLinesParser;
@@ -38,7 +37,6 @@ public final class WriteParser {
   private final OtlpParser otlp;
   private @Nullable NumberCache knownKeys;
 
-  private boolean ranksCopies;
   private int revision = RevisionMarks.PLAIN;
   private int repeatingRowsBytes = Limits.ROWS_BYTES;
 
@@ -68,13 +66,6 @@ public final class WriteParser {
   /** From now on a label of this name, unless that is empty, becomes a replica's mark. */
   public void setReplicaLabel(String name) {
     output.setReplicaLabel(name);
-  }
-
-  /**
-   * Says whether the cluster has {@link Feature#FIXED_RANK}, and so revisions. At first it has not.
-   */
-  public void setRanksCopies(boolean ranks) {
-    ranksCopies = ranks;
   }
 
   /** From now on rows get this revision, and a JSON line may name no other. */
@@ -133,7 +124,7 @@ public final class WriteParser {
       @Nullable BucketRows buckets) {
     load(body, gzip, labels);
     output.allowRows(repeatingRowsBytes);
-    return JsonLinesParser.parse(input, output, precision, ranksCopies, revision, buckets);
+    return JsonLinesParser.parse(input, output, precision, revision, buckets);
   }
 
   /** Parses OpenTelemetry's metrics. What the result counts as rejected are data points. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.promql.model.QueryException;
-import io.skerry.promql.plan.PushDown;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.series.Labels;
 import java.util.List;
@@ -74,22 +73,6 @@ class AnchoredTest {
 
     store.add(KWH, 2 * MINUTE, 3);
     assertThat(values("increase(kwh[1d] anchored)", end)).containsExactly(14);
-  }
-
-  @Test
-  void nodesOfTheLastReleaseAllGetTheLookback() {
-    var mixed = new PushDown(true, List.of(), "", false);
-    String text = "increase(kwh[1d] anchored)";
-    Query query = Query.plan(text, QueryTimes.instant(DAY), 7_000, mixed, TestStore.budget());
-    var source = query.fragments().getFirst().pipeline().source();
-    assertThat(source.anchorsAnywhere()).isFalse();
-    assertThat(source.anchorMillis()).isEqualTo(7_000);
-
-    for (String smoothed : List.of("kwh smoothed", "rate(kwh[1m] smoothed)")) {
-      assertThatThrownBy(
-              () -> Query.plan(smoothed, QueryTimes.instant(DAY), 7_000, mixed, TestStore.budget()))
-          .hasMessageContaining("--finalize");
-    }
   }
 
   @Test

@@ -6,7 +6,6 @@ import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.cluster.SettingsStore;
-import io.skerry.base.format.Levels;
 import io.skerry.control.Requester;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
@@ -225,22 +224,6 @@ class LateChangesTest {
     cluster.activeController().kill();
     cluster.run(5_000);
     assertThat(stored.reply).as("the model's storage nodes never finish a delete").isNull();
-  }
-
-  @Test
-  void beforeTheFinalizeALateDeleteDoesNotFollowARepeatThatLeftNoKey() throws IOException {
-    Deletes first = Deletes.NONE.with(1, 1, DELETE.deletion(), DELETE.reach());
-    cluster.call(AdminRequest.Configure.of(Deletes.SETTING, first.reached(1, 1)));
-    for (SimHost host : cluster.world.hosts(Role.CONTROLLER)) {
-      host.kill();
-      host.setFormatLevel(Levels.OF_THIS_RELEASE.oldest());
-      cluster.start(host);
-    }
-    cluster.run(5_000);
-    cluster.activeController().kill();
-    cluster.run(5_000);
-    assertRefusedAsLate(DELETE);
-    assertThat(stored().get(Deletes.SETTING).list()).hasSize(1);
   }
 
   @Test

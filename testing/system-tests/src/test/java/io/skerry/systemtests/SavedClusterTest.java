@@ -4,10 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.cluster.ClusterSpec;
-import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
@@ -62,7 +60,10 @@ class SavedClusterTest {
         "0.7.0-upgraded",
         "0.8.0",
         "0.8.0-finalized",
-        "0.8.0-upgraded"
+        "0.8.0-upgraded",
+        "0.9.0",
+        "0.9.0-finalized",
+        "0.9.0-upgraded"
       })
   void aClusterAnswersAsItDid(String name) throws Exception {
     Path answers = unpack(name).resolve("cluster.txt");
@@ -95,7 +96,10 @@ class SavedClusterTest {
     "0.7.0-upgraded, 6",
     "0.8.0, 1",
     "0.8.0, 2",
-    "0.8.0-upgraded, 6"
+    "0.8.0-upgraded, 6",
+    "0.9.0, 1",
+    "0.9.0, 2",
+    "0.9.0-upgraded, 6"
   })
   void aBackupRestoresAsItDid(String name, int backup) throws Exception {
     Path answers = unpack(name).resolve("backup-" + backup + ".txt");
@@ -147,18 +151,6 @@ class SavedClusterTest {
     assertThat(tablesIn(store)).noneMatch(StoredTable::hasSingleCopy);
     assertThat(chainedPages(store)).hasSameElementsAs(AuditLog.pages(store));
     assertThat(unflushedLines()).isEmpty();
-  }
-
-  @Test
-  void aRequestKnowsOfAFinalizeThatDiedHalfway() throws Exception {
-    unpack("0.8.0");
-    try (LocalCluster cluster = LocalCluster.start(dir, OPTIONS)) {
-      String change = "/admin/otlp?names=exact";
-      assertThatThrownBy(() -> cluster.client().post(change))
-          .hasMessageContaining("skerry upgrade --finalize");
-      new LevelStore(new DirectoryStore(dir.resolve("cluster/store"))).raise(6);
-      cluster.client().post(change);
-    }
   }
 
   /** Those of the live regions' latest manifests. */

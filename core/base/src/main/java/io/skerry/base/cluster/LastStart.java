@@ -101,9 +101,7 @@ public record LastStart(
 
     void review() {
       IdentityCheck peers = context.peers();
-      if (saving.isBusy()
-          || peers.isUnstored()
-          || !context.formats().has(Feature.START_WITHOUT_STORE)) {
+      if (saving.isBusy() || peers.isUnstored()) {
         return;
       }
       var now =

@@ -43,39 +43,18 @@ public enum Feature {
   /** A topic's note of progress has its committed position, and an idle topic moves that on. */
   NOTED_POSITIONS(6),
 
-  /** An operator may state that a log node's disk is lost. A node of 0.8.0 would start on it. */
-  LOST_DISKS(6),
-
-  /** A delete without an id is remembered, so that a late copy of it does not run again. */
-  DELETES_RUN_ONCE(6),
-
   /** The audit records the filters that an InfluxDB delete may also have meant. */
   DOUBTFUL_FILTERS(6),
 
-  /** An anchored increase finds its first reading at any age, and refuses a doubtful fall. */
-  ANCHORS_ANYWHERE(6),
-
-  /** Lookbacks for selectors, which a gateway of 0.8.0 would not obey. */
-  LOOKBACKS(6),
-
-  /** Cached results are stored beside a checkpoint. 0.8.0 would neither delete nor purge them. */
+  /** Cached results are stored beside a checkpoint. */
   STORED_RESULTS(6),
 
-  /** The setting of how OTLP's names are stored, which a gateway of 0.8.0 would not obey. */
-  OTLP_NAMES(6),
-
-  /** A write may have a revision, whose key 0.8.0 would take for a replica's. */
-  REVISIONS(6),
-
-  /** The setting of a token's oldest time, which a gateway of 0.8.0 would not obey. */
-  MAX_AGE(6),
-
-  /** A restore holds rollups off, which a storage node of 0.8.0 would not obey. */
-  ROLLUP_HOLDS(6),
-  /** An exact export has buckets. A storage node of 0.8.0 would give their last points. */
-  EXPORTED_ROLLUPS(6),
   /** A gateway or storage node restarts while the store is away, and generations come in blocks. */
-  START_WITHOUT_STORE(6);
+  START_WITHOUT_STORE(6),
+
+// Level 7 is that of 0.10.0.
+
+;
 
   private final int level;
 

@@ -8,7 +8,7 @@ public record Levels(int oldest, int newest) {
    * Raise {@code newest} in a release that adds a stored format. {@code oldest} is the previous
    * release's newest. Data of earlier levels is still read, after {@code LevelStore.raiseStopped}.
    */
-  public static final Levels OF_THIS_RELEASE = new Levels(5, 6);
+  public static final Levels OF_THIS_RELEASE = new Levels(6, 7);
 
   /** The level that brought a record, a field or a constant, by its {@link Since}. */
   public static int of(AnnotatedElement declaration) {

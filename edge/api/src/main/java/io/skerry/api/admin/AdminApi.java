@@ -80,7 +80,7 @@ public final class AdminApi {
             "/admin/nodes/{id}/lost-disk", Access.ADMIN, new LostDiskApi(context)::declare),
         listing(RetentionApi.PATH, RetentionApi.SHOW),
         Route.postOrPutForm(RetentionApi.PATH, Access.ADMIN, this::changeRetention),
-        action("/admin/rollup-hold", http -> RetentionApi.hold(http, context.formats())),
+        action("/admin/rollup-hold", RetentionApi::hold),
         Route.get(
             LookbackApi.PATH,
             Access.ADMIN,
@@ -88,9 +88,7 @@ public final class AdminApi {
         Route.postForm(
             LookbackApi.PATH,
             Access.ADMIN,
-            http ->
-                callInTurn(
-                    LookbackApi.changes(http, this::vouchedSettings, context.formats()), http)),
+            http -> callInTurn(LookbackApi.changes(http, this::vouchedSettings), http)),
         Route.get("/admin/replica-label", Access.ADMIN, this::showReplicaLabel),
         Route.postForm(
             "/admin/replica-label", Access.ADMIN, http -> callInTurn(setReplicaLabel(http), http)),

@@ -212,11 +212,6 @@ record DeleteApi(
           }
           check(filters, points);
           List<ReadTask.Filter> doubtful = delete.doubtful();
-          if (!doubtful.isEmpty()
-              && !Feature.DOUBTFUL_FILTERS.isOnAt(context.formats().refresh(context.store()))) {
-            refuseIfBackedUp();
-            doubtful = List.of();
-          }
           if (filters.isEmpty() && doubtful.isEmpty()) {
             exchange.respond(204);
             return;
@@ -225,18 +220,6 @@ record DeleteApi(
           controller.accept(
               filters.isEmpty() ? new AdminRequest.AuditDelete(request) : request, exchange);
         });
-  }
-
-  /** Only a backup can hold a doubtful point, so without one the audit needs no note of them. */
-  private void refuseIfBackedUp() throws IOException {
-    if (!context.store().list(StoreApi.TOKENS).isEmpty()) {
-      throw new QueryException(
-          QueryException.Kind.UNAVAILABLE,
-          Feature.DOUBTFUL_FILTERS.refusal(
-                  "nothing was deleted: a backup may hold other series that this delete means, and"
-                      + " to note those")
-              + ". Until then, use skerry delete --match");
-    }
   }
 
   private static List<ReadTask.Filter> selection(HttpExchange exchange) {

@@ -4,7 +4,6 @@ import io.skerry.api.read.ReadLimits;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.env.Loop;
-import io.skerry.base.format.Feature;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.SettingsLease;
 import io.skerry.control.admin.AdminReply;
@@ -56,7 +55,6 @@ public final class LimitsApi {
       long refusedWritesLastHour,
       List<Growth> growing) {}
 
-  private final NodeContext context;
   private final Loop loop;
   private final GatewayLink link;
   private final Limiter limiter;
@@ -64,7 +62,6 @@ public final class LimitsApi {
 
   public LimitsApi(
       NodeContext context, GatewayLink link, Limiter limiter, Supplier<Tokens> tokens) {
-    this.context = context;
     loop = context.loop();
     this.link = link;
     this.limiter = limiter;
@@ -79,21 +76,7 @@ public final class LimitsApi {
 
   private void change(HttpExchange exchange) {
     List<AdminRequest> changes = changes(exchange);
-    if (exchange.parameter(MAX_AGE) == null || context.formats().has(Feature.MAX_AGE)) {
-      loop.post(() -> apply(changes, exchange));
-      return;
-    }
-    UpgradeApi.withStore(
-        loop,
-        exchange,
-        () -> context.formats().refresh(context.store()),
-        level -> {
-          if (Feature.MAX_AGE.isOnAt(level)) {
-            apply(changes, exchange);
-          } else {
-            exchange.fail(409, Feature.MAX_AGE.refusal(MAX_AGE));
-          }
-        });
+    loop.post(() -> apply(changes, exchange));
   }
 
   private List<AdminRequest> changes(HttpExchange exchange) {

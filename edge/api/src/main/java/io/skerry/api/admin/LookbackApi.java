@@ -2,8 +2,6 @@ package io.skerry.api.admin;
 
 import io.skerry.api.read.Lookback;
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.cluster.FormatLevel;
-import io.skerry.base.format.Feature;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.replicas.Replicas;
 import io.skerry.promql.model.QueryException;
@@ -38,8 +36,7 @@ final class LookbackApi {
   }
 
   /** One for each selector, or else one for the default. */
-  static List<AdminRequest> changes(
-      HttpExchange exchange, Supplier<ClusterSettings> current, FormatLevel formats) {
+  static List<AdminRequest> changes(HttpExchange exchange, Supplier<ClusterSettings> current) {
     // A misspelt selector would change the lookback of every series.
     RemovalParameters.takeOnly(exchange, "period", "match[]", "match", "remove");
     boolean remove = RemovalParameters.flag(exchange, "remove");
@@ -55,9 +52,6 @@ final class LookbackApi {
       return selectors.stream().map(selector -> removal(selector, current.get())).toList();
     }
     long millis = period(exchange);
-    if (!selectors.isEmpty() && !formats.has(Feature.LOOKBACKS)) {
-      throw new HttpException(409, Feature.LOOKBACKS.refusal("a lookback for a selector"));
-    }
     return selectors.isEmpty()
         ? List.of(AdminRequest.Configure.of(Lookback.SETTING, millis))
         : additions(selectors, millis, current.get());

@@ -5,7 +5,6 @@ import io.skerry.base.cluster.LostDisks;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.Role;
-import io.skerry.base.format.Feature;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.net.Greeting;
@@ -33,12 +32,6 @@ record LostDiskApi(NodeContext context) {
   }
 
   private Optional<HttpException> declareOrRefuse(String id) throws IOException {
-    if (!Feature.LOST_DISKS.isOnAt(context.formats().refresh(context.store()))) {
-      return refusal(
-          409,
-          Feature.LOST_DISKS.refusal("lost-disk")
-              + ". Until then, start the node on an empty directory");
-    }
     // The name comes from a request, so it is only compared, and never made into a key.
     Incarnation last =
         NodeDirectory.newest(context.store(), Role.LOG, List.of()).stream()

@@ -3,7 +3,6 @@ package io.skerry.api.admin;
 import io.skerry.api.read.Lookback;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.NodeContext;
-import io.skerry.base.format.Feature;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.SettingsLease;
 import io.skerry.control.admin.AdminReply;
@@ -60,17 +59,7 @@ public final class OtlpApi {
     OtlpNaming naming =
         OtlpNaming.named(Objects.requireNonNullElse(exchange.parameter("names"), ""))
             .orElseThrow(() -> new HttpException(400, "names must be exact or prometheus"));
-    UpgradeApi.withStore(
-        context.loop(),
-        exchange,
-        () -> context.formats().refresh(context.store()),
-        level -> {
-          if (Feature.OTLP_NAMES.isOnAt(level)) {
-            configure(naming, exchange);
-          } else {
-            exchange.fail(409, Feature.OTLP_NAMES.refusal("a switch of OTLP's names"));
-          }
-        });
+    context.loop().post(() -> configure(naming, exchange));
   }
 
   private void configure(OtlpNaming naming, HttpExchange exchange) {

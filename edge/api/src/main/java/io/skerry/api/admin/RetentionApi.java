@@ -3,8 +3,6 @@ package io.skerry.api.admin;
 import io.skerry.api.read.PointCount;
 import io.skerry.api.read.ReadApi;
 import io.skerry.api.read.StoredPoints;
-import io.skerry.base.cluster.FormatLevel;
-import io.skerry.base.format.Feature;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.promql.model.QueryException;
@@ -67,10 +65,7 @@ final class RetentionApi {
   }
 
   /** Only {@code skerry restore} and {@code skerry import} ask for this. */
-  static AdminRequest hold(HttpExchange exchange, FormatLevel formats) {
-    if (!formats.has(Feature.ROLLUP_HOLDS)) {
-      throw new HttpException(409, Feature.ROLLUP_HOLDS.refusal("a hold on rollups"));
-    }
+  static AdminRequest hold(HttpExchange exchange) {
     try {
       return new AdminRequest.HoldRollups(
           Long.parseLong(AdminApi.required(exchange, "id", "a random number")),

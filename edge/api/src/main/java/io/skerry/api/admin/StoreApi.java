@@ -32,7 +32,7 @@ public final class StoreApi {
   /** Never the whole of the store's files, which could be millions. */
   private static final Pattern PREFIX = Pattern.compile(KEY.pattern() + "/");
 
-  static final String TOKENS = "cluster/backups/";
+  private static final String TOKENS = "cluster/backups/";
 
   /** What a backup leaves in its cluster's store. It is empty, and cannot be deleted from here. */
   public static final Pattern TOKEN = Pattern.compile(TOKENS + "[0-9]{1,18}-[0-9a-f-]{36}");

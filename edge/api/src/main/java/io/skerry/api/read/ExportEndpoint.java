@@ -160,11 +160,7 @@ final class ExportEndpoint {
   private static ReadTask linesOf(
       List<ReadTask.Filter> filters, boolean exact, boolean withRollups, Request request) {
     return new ReadTask.StreamPoints(
-        exact ? ReplicaFilters.forImport(filters, request.knownFormatLevel()) : filters,
-        false,
-        false,
-        exact,
-        withRollups);
+        exact ? ReplicaFilters.forImport(filters) : filters, false, false, exact, withRollups);
   }
 
   private static void streamRows(Source source, ExportRows rows) throws IOException {

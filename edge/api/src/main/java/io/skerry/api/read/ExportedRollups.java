@@ -3,7 +3,6 @@ package io.skerry.api.read;
 import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
-import io.skerry.base.format.Feature;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.ReplicaFilters;
@@ -94,9 +93,7 @@ final class ExportedRollups implements SeriesStreamReader.Listener {
 
   private static Optional<String> objection(Request request, List<ReadTask.Filter> filters)
       throws IOException {
-    if (!Feature.EXPORTED_ROLLUPS.isOnAt(request.knownFormatLevel())) {
-      return Optional.of(Feature.EXPORTED_ROLLUPS.refusal("an export of rollups"));
-    } else if (request.replicas().isNamedBy(filters)) {
+    if (request.replicas().isNamedBy(filters)) {
       return Optional.of("a bucket is of no one replica, so the selectors must not name one");
     }
     long start = filters.getFirst().minNanos();
@@ -130,8 +127,7 @@ final class ExportedRollups implements SeriesStreamReader.Listener {
             .filter(each -> request.mayMeetRollups(List.of(each.between(nanos, nanos))))
             .map(each -> each.between(nanos - reach, nanos + reach))
             .toList();
-    var copies =
-        new ReadTask.StreamPoints(ReplicaFilters.forImport(near, request.knownFormatLevel()), true);
+    var copies = new ReadTask.StreamPoints(ReplicaFilters.forImport(near), true);
     var search =
         new ExportedRollups(
             key ->

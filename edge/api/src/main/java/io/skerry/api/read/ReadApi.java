@@ -6,7 +6,6 @@ import io.skerry.api.params.InfluxHandshake;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Metrics;
-import io.skerry.base.format.Feature;
 import io.skerry.control.GatewayLink;
 import io.skerry.logclient.Log;
 import io.skerry.promql.model.QueryException;
@@ -321,10 +320,6 @@ public final class ReadApi {
     try (request;
         var _ = running.add(exchange, request, export)) {
       request.parameters().refuseUnsupported();
-      if (request.parameters().maxRevision().isPresent()
-          && !context.formats().has(Feature.REVISIONS)) {
-        throw QueryException.badRequest(Feature.REVISIONS.refusal(Parameters.MAX_REVISION));
-      }
       request.startDeadline(deadlines, export);
       job.run(request, beforeAnswer);
     } finally {

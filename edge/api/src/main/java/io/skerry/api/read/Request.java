@@ -2,7 +2,6 @@ package io.skerry.api.read;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
-import io.skerry.base.format.Feature;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.plan.Lookbacks;
@@ -154,20 +153,7 @@ final class Request implements AutoCloseable {
     return new PushDown(
         true,
         parameters.scope().alternatives().size() == 1 ? context.cluster().partitionBy() : List.of(),
-        replicas.label(),
-        context.formats().has(Feature.ANCHORS_ANYWHERE));
-  }
-
-  /**
-   * It asks the store, since other gateways may already write at a level that this one has missed.
-   */
-  int formatLevel() {
-    try {
-      return context.formats().refresh(context.store());
-    } catch (IOException failure) {
-      throw new QueryException(
-          QueryException.Kind.UNAVAILABLE, "the object store failed: " + failure.getMessage());
-    }
+        replicas.label());
   }
 
   RetentionGaps gaps() {
@@ -257,11 +243,6 @@ final class Request implements AutoCloseable {
   /** The whole answer to a task. */
   List<Slice> fetch(ReadTask task) throws IOException {
     return fetchAsItIs(replicas.translate(task));
-  }
-
-  /** It needs no store, and has every finalize that was answered. */
-  int knownFormatLevel() {
-    return context.formats().level();
   }
 
   ReplicaFilters replicas() {

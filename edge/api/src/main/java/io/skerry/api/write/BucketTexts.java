@@ -3,8 +3,6 @@ package io.skerry.api.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.base.cluster.FormatLevel;
-import io.skerry.base.format.Feature;
 import io.skerry.ingest.json.BucketRows;
 import io.skerry.rows.Values;
 import io.skerry.runtime.http.HttpException;
@@ -32,10 +30,9 @@ public record BucketTexts(RolledUpTimes rolledUp, boolean mayFlatten) implements
   public static final String PATH = "/api/v1/import/restore";
 
   /** For a request to that path, which must name a hold that is in force. */
-  static BucketTexts of(HttpExchange exchange, ClusterExpiry expiry, FormatLevel formats) {
+  static BucketTexts of(HttpExchange exchange, ClusterExpiry expiry) {
     String hold = exchange.parameter("hold");
-    if ((hold != null || formats.has(Feature.ROLLUP_HOLDS))
-        && expiry.holds().ids().stream().noneMatch(id -> id.toString().equals(hold))) {
+    if (expiry.holds().ids().stream().noneMatch(id -> id.toString().equals(hold))) {
       throw new HttpException(
           400,
           "rolled-up times take writes only while a restore or an import holds rollups off, and"

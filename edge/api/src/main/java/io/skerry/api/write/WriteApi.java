@@ -3,15 +3,12 @@ package io.skerry.api.write;
 import io.skerry.api.params.InfluxHandshake;
 import io.skerry.api.read.LeaseWait;
 import io.skerry.api.read.Lookback;
-import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
-import io.skerry.base.format.Feature;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.timing.Phases;
 import io.skerry.control.wire.GatewayIdentity;
@@ -83,7 +80,6 @@ public final class WriteApi {
   private final NumberCache knownKeys;
 
   private final GatewayLink link;
-  private final FormatLevel formats;
   private final ClusterExpiry expiry;
   private final Outcomes outcomes;
   private final Metrics.Counter rejectedLines;
@@ -104,7 +100,6 @@ public final class WriteApi {
     clusterId = context.cluster().id();
     this.limiter = limiter;
     link = gateway.controlLink();
-    formats = context.formats();
     Handover handover = new Handover(gateway.settings().memoryBytes() / 4);
     mailbox = new Mailbox(context, gateway, limiter, handover);
     expiry = new ClusterExpiry(gateway.controlLink());
@@ -246,7 +241,7 @@ public final class WriteApi {
               parameters.isGzip(),
               parameters.precision(Precision.NANOSECONDS),
               parameters.labels(),
-              BucketTexts.of(exchange, expiry, formats));
+              BucketTexts.of(exchange, expiry));
         };
     write(exchange, decoder, Style.PLAIN);
   }
@@ -353,14 +348,9 @@ public final class WriteApi {
       WriteParameters parameters = new WriteParameters(exchange);
       boolean acceptsPartial = parameters.acceptsPartial();
       String takenOff = replicaLabel;
-      int revision = parameters.revision();
-      if (revision != RevisionMarks.PLAIN && !formats.has(Feature.REVISIONS)) {
-        throw new HttpException(400, Feature.REVISIONS.refusal("a revision"));
-      }
-      parser.setRevision(revision);
+      parser.setRevision(parameters.revision());
       parser.setExpiry(expiry.current(takenOff, exchange.caller().name()));
       parser.setReplicaLabel(takenOff);
-      parser.setRanksCopies(formats.has(Feature.FIXED_RANK));
       parser.setKnownKeys(seriesCounted.contains(exchange.caller().name()) ? null : knownKeys);
       parser.setRepeatingRowsBytes(repeatingRowsBytes);
 

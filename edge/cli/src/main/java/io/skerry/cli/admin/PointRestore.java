@@ -6,7 +6,6 @@ import io.skerry.base.Spelling;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.base.format.Feature;
 import io.skerry.gateway.replicas.Replicas;
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.LsmSettings;
@@ -78,15 +77,6 @@ final class PointRestore implements Closeable {
       selections.add(selection);
     }
     return selections;
-  }
-
-  /** Below format level 6 a correction and a replica's sample of its time could not both stay. */
-  static void address(BackupScan scan, int receiversLevel) {
-    if (Feature.FIXED_RANK.isInDataOf(scan.backup().formatLevel())
-        && !Feature.FIXED_RANK.isOnAt(receiversLevel)) {
-      throw new StartupException(Feature.FIXED_RANK.refusal("a restore of this backup's points"));
-    }
-    scan.addressTo(receiversLevel);
   }
 
   /** Returns the number of series. */

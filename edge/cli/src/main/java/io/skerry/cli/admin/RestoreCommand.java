@@ -124,7 +124,6 @@ public final class RestoreCommand extends AdminCommand {
       BackupScan scan = restore.open(source, chosen);
       GatewayStore receiver = GatewayStore.connect(client, admin);
       ClusterSettings settings = SettingsStore.load(receiver);
-      PointRestore.address(scan, new LevelStore(receiver).level());
       List<Selection> copies =
           PointRestore.onReplicas(selections, scan.backup().settings(), settings);
       erasures.learn(scan.erasures(), client, s3, receiver);

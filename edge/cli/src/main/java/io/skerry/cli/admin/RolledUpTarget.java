@@ -2,11 +2,8 @@ package io.skerry.cli.admin;
 
 import io.skerry.api.write.BucketTexts;
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.SettingsStore;
-import io.skerry.base.format.Feature;
 import io.skerry.control.admin.AdminRequest.HoldRollups.Step;
-import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.series.Selection;
 import io.skerry.series.retention.RolledUpTimes;
 import io.skerry.series.retention.Rollup;
@@ -83,18 +80,12 @@ final class RolledUpTarget implements AutoCloseable {
    * @param source the settings under which the points were rolled up, as far as they are known
    */
   Optional<String> open(ClusterSettings source, Step beginning) throws IOException {
-    boolean canHold = Feature.ROLLUP_HOLDS.isOnAt(new LevelStore(store).level());
     if (asked.stream().anyMatch(Selection::namesReplica)) {
       return Optional.of("a selector names a replica");
-    } else if (!canHold && beginning == Step.BEGIN_IMPORT) {
-      return Optional.of(Feature.ROLLUP_HOLDS.refusal("an import of rollups"));
-    } else if (!canHold && !ReplicaFilters.of(source).label().isEmpty()) {
-      // Without a pair, a series is one copy that comes in order, and any start of it is right.
-      return Optional.of(Feature.ROLLUP_HOLDS.refusal("a restore of HA pairs there"));
     }
     try {
       Optional<String> objection = pointsLeft(source);
-      if (objection.isPresent() || !canHold) {
+      if (objection.isPresent()) {
         return objection;
       }
       hold = new RollupHold(client, gateway, beginning);

@@ -34,7 +34,7 @@ public final class StoppedUpgrade {
     refuseIfRunning(NodeDirectory.newest(store), level);
     levels.raiseStopped(target);
     return Optional.of(
-        "Raised the cluster from format level %d to %d. Releases before 0.8.0 no longer open it."
+        "Raised the cluster from format level %d to %d. Releases before 0.9.0 no longer open it."
                 .formatted(level, target)
             + Reviews.describe(Reviews.since(levels.firstLevel())));
   }

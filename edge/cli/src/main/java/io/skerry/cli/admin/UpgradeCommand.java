@@ -30,7 +30,7 @@ public final class UpgradeCommand extends AdminCommand {
       names = "--stopped",
       description =
           "Make the cluster in --store, all of whose nodes are stopped, fit for this release."
-              + " Only one that has not finalized 0.8.0 needs it. There is no rollback.")
+              + " Only one that has not finalized 0.9.0 needs it. There is no rollback.")
   boolean stopped;
 
   @Option(names = "--store", paramLabel = "STORE", description = "Its store, for --stopped.")

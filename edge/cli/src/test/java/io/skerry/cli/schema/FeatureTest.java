@@ -62,8 +62,18 @@ final class FeatureTest {
         .flatMap(accesses -> accesses.stream())
         .filter(access -> access.getTargetOwner().isEquivalentTo(Feature.class))
         .filter(access -> Feature.valueOf(access.getName()).isOnAt(Levels.OF_THIS_RELEASE.oldest()))
-        .filter(access -> !asksAboutStoredData(access))
+        .filter(access -> !asksAboutStoredData(access) && !letsTestsStoreOldData(access))
         .toList();
+  }
+
+  /**
+   * Unranked entries and files must open for good, and the simulator can make them only by running
+   * below their level. That takes one condition in each of these classes.
+   */
+  private static boolean letsTestsStoreOldData(JavaFieldAccess access) {
+    return Feature.valueOf(access.getName()) == Feature.FIXED_RANK
+        && List.of("Frames", "RegionWritePath", "Compactor")
+            .contains(access.getOriginOwner().getSimpleName());
   }
 
   private static boolean asksAboutStoredData(JavaFieldAccess access) {

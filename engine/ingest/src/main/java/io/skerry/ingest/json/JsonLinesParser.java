@@ -4,7 +4,6 @@ import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
-import io.skerry.base.format.Feature;
 import io.skerry.ingest.body.Input;
 import io.skerry.ingest.body.JsonDialect;
 import io.skerry.ingest.body.Words;
@@ -45,9 +44,6 @@ public final class JsonLinesParser {
   private static final String NO_BUCKET = "a value is no bucket";
   private static final String ONLY_BY_COMMAND =
       "rollups need 'skerry import', with the first line of their export";
-  private static final String UNRANKED =
-      Feature.FIXED_RANK.refusal("an overwritten value that is no replica's");
-  private static final String UNREVISED = Feature.REVISIONS.refusal("a revision");
   private static final String NO_REVISION =
       "revision is not a whole number from 1 to " + RevisionMarks.HIGHEST;
   private static final Set<String> NEEDED = Set.of("metric", "values", "timestamps");
@@ -56,7 +52,6 @@ public final class JsonLinesParser {
   private final JsonSchemas schemas;
   private final String clustersReplicaLabel;
   private final Precision precision;
-  private final boolean ranksCopies;
   private final int requestsRevision;
   private final @Nullable BucketRows buckets;
   private final Map<String, String> labels = new HashMap<>();
@@ -75,10 +70,8 @@ public final class JsonLinesParser {
       PointWriter points,
       Precision precision,
       String clustersReplicaLabel,
-      boolean ranksCopies,
       int requestsRevision,
       @Nullable BucketRows buckets) {
-    this.ranksCopies = ranksCopies;
     this.requestsRevision = requestsRevision;
     this.buckets = buckets;
     this.clustersReplicaLabel = clustersReplicaLabel;
@@ -89,20 +82,14 @@ public final class JsonLinesParser {
 
   /** With a reader of buckets, the lines may be a restore's. */
   public static Parsed parse(
-      Input input,
-      Output output,
-      Precision precision,
-      boolean ranksCopies,
-      int revision,
-      @Nullable BucketRows buckets) {
+      Input input, Output output, Precision precision, int revision, @Nullable BucketRows buckets) {
     output.allowCauses(Limits.NAMED_JSON_LINES);
     // Each line may name its own replica label, so the marks are made here.
     String replicaLabel = output.replicaLabel();
     output.setReplicaLabel("");
     try {
       var points = new PointWriter(output, input.requestLabels());
-      new JsonLinesParser(points, precision, replicaLabel, ranksCopies, revision, buckets)
-          .readLines(input);
+      new JsonLinesParser(points, precision, replicaLabel, revision, buckets).readLines(input);
     } finally {
       output.setReplicaLabel(replicaLabel);
     }
@@ -219,7 +206,6 @@ public final class JsonLinesParser {
   private void readRevision(JsonParser json) throws Flaw {
     revision = json.isExpectedNumberIntToken() ? RevisionMarks.parse(json.getString()) : -1;
     expect(revision > RevisionMarks.PLAIN, NO_REVISION);
-    expect(ranksCopies, UNREVISED);
     if (requestsRevision != RevisionMarks.PLAIN && revision != requestsRevision) {
       throw new Flaw("it has revision " + revision + ", but the request has " + requestsRevision);
     }
@@ -318,7 +304,6 @@ public final class JsonLinesParser {
       boolean isVoid = tag == Values.DOUBLE && JsonValues.isOverwritten(reader.number());
       long nanos = Bytes.getLong(timestamps.array(), index * Long.BYTES);
       try {
-        expect(isCopy || !isVoid || ranksCopies, UNRANKED);
         expect(!isRevised || !isVoid, "an overwritten value cannot have a revision");
         points.checkIsTimely(metric, key, nanos);
         if (hasBuckets) {

@@ -200,16 +200,10 @@ class JsonLinesTest {
         .containsExactly(name.endsWith("::a") ? Schema.ofKeptApart(name) : Schema.of(name));
   }
 
-  /** Below format level 6 it would take the replica's value that came before it. */
   @Test
-  void onlyRankedCopiesHaveAVoidWithoutTheReplicaLabel() {
+  void aVoidNeedsNoReplicaLabel() {
     String line =
         "{'metric':{'__name__':'m'},'values':[{'overwritten':true}],'timestamps':[1800000000000]}";
-    assertThat(parse(line, RequestLabels.NONE).causes())
-        .singleElement()
-        .asString()
-        .contains("--finalize");
-    parser.setRanksCopies(true);
     assertThat(parse(line, RequestLabels.NONE).causes()).isEmpty();
   }
 

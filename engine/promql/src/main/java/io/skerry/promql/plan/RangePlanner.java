@@ -1,6 +1,5 @@
 package io.skerry.promql.plan;
 
-import io.skerry.base.format.Feature;
 import io.skerry.promql.function.RangeCall;
 import io.skerry.promql.function.RangeFunction;
 import io.skerry.promql.function.Samples;
@@ -104,7 +103,6 @@ final class RangePlanner {
   }
 
   private VectorPlan consumption(Expr range, Grid times) {
-    require("consumption");
     if (!(range instanceof Expr.RangeSelector selector)
         || selector.edges() == Expr.Edges.SMOOTHED) {
       throw QueryException.badRequest(
@@ -129,16 +127,12 @@ final class RangePlanner {
    */
   private VectorPlan withEdges(RangeFunction function, Expr.RangeSelector range, Grid times) {
     boolean smoothed = range.edges() == Expr.Edges.SMOOTHED;
-    if (smoothed) {
-      require("smoothed");
-    }
     long rangeMillis = range.rangeMillis();
     boolean anywhere =
-        planner.pushDown().anchorsAnywhere()
-            && (function == RangeFunction.INCREASE
-                || function == RangeFunction.DELTA
-                || function == RangeFunction.CONSUMPTION
-                || rangeMillis >= RangeCall.DAY_MILLIS_MIN);
+        function == RangeFunction.INCREASE
+            || function == RangeFunction.DELTA
+            || function == RangeFunction.CONSUMPTION
+            || rangeMillis >= RangeCall.DAY_MILLIS_MIN;
     Expr.Selector selector = range.selector();
     Grid ends = selector.shift().apply(times);
     Scalars none = Scalars.UNUSED;
@@ -170,7 +164,6 @@ final class RangePlanner {
   }
 
   VectorPlan smoothed(Expr.Selector selector, Grid times) {
-    require("smoothed");
     Grid ends = selector.shift().apply(times);
     Scalars none = Scalars.UNUSED;
     return planner.withLookbacks(
@@ -178,12 +171,6 @@ final class RangePlanner {
         millis ->
             new RangeCall(
                 RangeFunction.LAST_OVER_TIME, times, ends, millis, none, none, 0, false, millis));
-  }
-
-  private void require(String feature) {
-    if (!planner.pushDown().anchorsAnywhere()) {
-      throw QueryException.badRequest(Feature.ANCHORS_ANYWHERE.refusal(feature));
-    }
   }
 
   private void warnOfDeltas(RangeFunction function, Expr.Selector selector) {

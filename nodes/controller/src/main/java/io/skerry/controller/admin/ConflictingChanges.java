@@ -91,18 +91,12 @@ final class ConflictingChanges {
 
   /**
    * Any change of an earlier controller may be a rival. Each was stored before this one's claim.
-   * That includes a delete, if the settings may not remember it.
    */
   private boolean mayHaveInheritedRival(AdminRequest late) {
-    return switch (late) {
-      case ChangeRetention change ->
-          ruleOf(change).isPresent()
-              && settings.inherited().hadController()
-              && undoes(change, inheritedPeriodOf(change.change()));
-      case AdminRequest.Delete delete ->
-          delete.requestKey() == 0 && settings.inherited().hadUnkeyedDeletes();
-      default -> false;
-    };
+    return late instanceof ChangeRetention change
+        && ruleOf(change).isPresent()
+        && settings.inherited().hadController()
+        && undoes(change, inheritedPeriodOf(change.change()));
   }
 
   private long inheritedPeriodOf(RetentionChange change) {

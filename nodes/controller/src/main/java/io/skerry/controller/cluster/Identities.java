@@ -5,7 +5,6 @@ import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.Loop;
-import io.skerry.base.format.Feature;
 import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.controller.state.Change;
 import io.skerry.controller.state.StateWriter;
@@ -67,8 +66,7 @@ public final class Identities {
                 });
           }
         };
-    int block = context.formats().has(Feature.START_WITHOUT_STORE) ? BLOCK : 1;
-    if (resumed > 0 && record.generation() >= resumed && (record.generation() + 1) % block != 0) {
+    if (resumed > 0 && record.generation() >= resumed && (record.generation() + 1) % BLOCK != 0) {
       commit.accept(record.generation() + 1);
       return;
     }
@@ -76,7 +74,7 @@ public final class Identities {
         .loop()
         .offload(
             Loop.Pool.IO,
-            () -> reserve(record, block),
+            () -> reserve(record),
             commit::accept,
             failure -> {
               process.identifying = false;
@@ -102,8 +100,8 @@ public final class Identities {
         });
   }
 
-  private long reserve(Change.NodeRecord gateway, int block) throws IOException {
-    for (long generation = (gateway.generation() / block + 1) * block; ; generation += block) {
+  private long reserve(Change.NodeRecord gateway) throws IOException {
+    for (long generation = (gateway.generation() / BLOCK + 1) * BLOCK; ; generation += BLOCK) {
       String key = new GatewayIdentity(gateway.number(), generation).reservationKey();
       if (context.store().putIfAbsent(key, RESERVATION.encode(gateway.info()))) {
         return generation;

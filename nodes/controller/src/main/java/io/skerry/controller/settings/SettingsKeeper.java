@@ -99,7 +99,7 @@ public final class SettingsKeeper {
   private boolean loaded;
   private boolean claimed;
   private long claimedAt;
-  private Inheritance inherited = new Inheritance(ClusterSettings.NONE, 0);
+  private Inheritance inherited = new Inheritance(ClusterSettings.NONE);
   private boolean superseded;
   private boolean stopped;
 
@@ -303,7 +303,7 @@ public final class SettingsKeeper {
             stored -> {
               if (claiming) {
                 claimedAt = around.ticks().now();
-                inherited = new Inheritance(found.get(), around.context().formats().level());
+                inherited = new Inheritance(found.get());
               }
               claimed = true;
               adopt(stored);

@@ -3,7 +3,6 @@ package io.skerry.log.rollback;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.base.format.Feature;
 import io.skerry.log.raft.Replica;
 import io.skerry.log.state.Position;
 import io.skerry.log.state.ProgressNote;
@@ -114,8 +113,7 @@ final class ProgressNotes {
         ProgressNote.of(
             state,
             TopicRegions.of(context.cluster(), replica.log().topic()).ids(),
-            Optional.of(state.applied())
-                .filter(_ -> context.formats().has(Feature.NOTED_POSITIONS))));
+            Optional.of(state.applied())));
   }
 
   /** Stores this note instead of one of the replica's state. */

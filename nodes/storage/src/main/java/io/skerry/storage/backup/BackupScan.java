@@ -84,7 +84,6 @@ public final class BackupScan {
   private final Cutoffs visible;
   private final Cutoffs pastGrace;
   private final LapseIndex lapses;
-  private Matcher copies = Matcher.COPIES_AS_STORED;
   private UndoneDeletes undone = new UndoneDeletes(List.of(), 0);
 
   /**
@@ -136,11 +135,6 @@ public final class BackupScan {
   public BackupScan knowing(LaterErasures known) {
     erasures = known;
     return this;
-  }
-
-  /** Gives a pair's copies as an import at this format level needs them. At first the newest. */
-  public void addressTo(int formatLevel) {
-    copies = Matcher.copiesFor(formatLevel);
   }
 
   /** After the run, the later deletes that cover some of its points. */
@@ -324,7 +318,9 @@ public final class BackupScan {
       List<Selection> earlier = selections.subList(0, index);
       Selection asked = selections.get(index);
       Predicate<SeriesKey> isNew = key -> earlier.stream().noneMatch(other -> other.matches(key));
-      Selection apart = asked.withMatchers(Selection.of(copies).and(asked.matchers()).matchers());
+      Selection apart =
+          asked.withMatchers(
+              Selection.of(Matcher.COPIES_AS_STORED).and(asked.matchers()).matchers());
       series += copyAll(view.open(apart, IN_PARTS), isNew, receiver, sink);
     }
     sink.finish();

@@ -4,7 +4,6 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.base.format.Feature;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.query.cache.ResultCache;
 import io.skerry.query.cache.StoredResults;
@@ -116,8 +115,7 @@ public final class ResultKeeper {
   }
 
   public boolean isOn() {
-    return services.settings().reads().resultCacheBytes() > 0
-        && services.context().formats().has(Feature.STORED_RESULTS);
+    return services.settings().reads().resultCacheBytes() > 0;
   }
 
   /** For a region that comes to this node, and has its manifest. */

@@ -4,7 +4,6 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
-import io.skerry.base.format.Feature;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.cache.KeptObjects;
 import io.skerry.lsm.cache.KeptObjects.Cached;
@@ -68,9 +67,7 @@ public final class PeerCopies {
       Address silent = transfer.source;
       round.removeIf(region -> region.known().owner().address().equals(silent));
       nextRegion();
-    } else if (transfer == null
-        && quietNanos > ROUND_NANOS
-        && services.context().formats().has(Feature.START_WITHOUT_STORE)) {
+    } else if (transfer == null && quietNanos > ROUND_NANOS) {
       regions.all().stream().filter(this::wantsCopies).forEach(round::add);
       nextRegion();
     }

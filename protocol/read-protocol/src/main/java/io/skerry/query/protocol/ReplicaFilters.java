@@ -76,9 +76,9 @@ public record ReplicaFilters(String label, long intervalMillis) {
     return translated.stream().map(filter -> and(filter, more, filter.need())).toList();
   }
 
-  /** Adds {@link Matcher#copiesFor} the cluster's format level to translated filters. */
-  public static List<Filter> forImport(List<Filter> translated, int formatLevel) {
-    Condition more = Condition.of(Matcher.copiesFor(formatLevel));
+  /** Adds {@link Matcher#COPIES_AS_STORED} to translated filters. */
+  public static List<Filter> forImport(List<Filter> translated) {
+    Condition more = Condition.of(Matcher.COPIES_AS_STORED);
     return translated.stream().map(filter -> and(filter, more, filter.need())).toList();
   }
 

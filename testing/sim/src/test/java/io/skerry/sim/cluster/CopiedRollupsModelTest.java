@@ -275,7 +275,7 @@ final class CopiedRollupsModelTest {
         partitioner -> {
           var parser = new WriteParser(partitioner);
           parser.setReplicaLabel("replica");
-          parser.setRanksCopies(true);
+
           Slice body = Slice.of(String.join("\n", lines).getBytes(UTF_8));
           Parsed parsed =
               parser.jsonLines(body, false, Precision.MILLISECONDS, RequestLabels.NONE, buckets);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Role;
-import io.skerry.base.format.Feature;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.promql.plan.Result;
@@ -118,20 +117,6 @@ final class StoredResultsTest {
     assertThat(ask(FLEET, true)).isEqualTo(right);
     assertThat(test.cachedSteps() - before).isEqualTo(2 * STEPS - 1);
     assertThat(resultKeys()).isEmpty();
-  }
-
-  /** A leader of 0.8.0 would not know the request. */
-  @Test
-  void aMoveHandsOverNoneBeforeTheFinalize() {
-    int before = Feature.STORED_RESULTS.level() - 1;
-    start(1, Duration.ofDays(1), world -> world.hosts().forEach(h -> h.setFormatLevel(before)));
-    ask(FLEET, true);
-    List<String> right = ask(FLEET, true);
-
-    cause(Event.MOVE);
-    test.operator.awaitSettled(PairedCluster.PATIENCE);
-    assertThat(ask(FLEET, true)).isEqualTo(right);
-    assertThat(kept("inherited")).isZero();
   }
 
   @Test
@@ -254,13 +239,8 @@ final class StoredResultsTest {
   }
 
   @Test
-  void noneIsStoredBeforeTheFinalizeAndOnlyTheLatestStayAfterIt() {
-    int before = Feature.STORED_RESULTS.level() - 1;
-    start(1, Duration.ofMinutes(1), world -> world.hosts().forEach(h -> h.setFormatLevel(before)));
-    refreshAndFlush(8);
-    assertThat(resultKeys()).isEmpty();
-
-    test.world.hosts().forEach(SimHost::finalizeUpgrade);
+  void onlyTheLatestStay() {
+    start(1, Duration.ofMinutes(1));
     refreshAndFlush(8);
     for (int refreshes = 0; refreshes < 12; refreshes++) {
       ask(FLEET, true);

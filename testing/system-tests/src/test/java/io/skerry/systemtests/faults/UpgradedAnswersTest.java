@@ -63,7 +63,9 @@ class UpgradedAnswersTest {
     Backup before;
     Backup mixed;
     Backup after;
-    String shape = " --storage 2 --gateways 2 --controllers 1 --regions 3 --replica-label replica";
+    String shape =
+        " --storage 2 --gateways 2 --controllers 1 --regions 3 --replica-label replica"
+            + " --replica-interval 1h";
     try (LocalCluster cluster = LocalCluster.startWith(previous, dir, SMALL + shape)) {
       history.rollUp(cluster, LIVES);
       live(cluster, LIVES, history.draw(STEPS));
