@@ -6,7 +6,9 @@ import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@link NumberedRows} in one array that another process has written, with the texts that they
@@ -36,6 +38,7 @@ public final class ForeignRows {
   private static final int KEPT_ROWS = 1 << 16;
 
   private final HashedRows texts;
+  private final BitSet soundKeys = new BitSet();
   private byte[] array = Slice.EMPTY.array();
   private int[] rows = new int[16 * ROW_INTS];
   private long[] nanos = new long[16];
@@ -91,6 +94,9 @@ public final class ForeignRows {
         throw new MalformedException("a row has a number that is not defined");
       }
       int stepBytes = NumberedRows.stepBytes(lengths);
+      if (lengths >>> NumberedRows.STEP_BITS > Rows.MAX_VALUES_BYTES) {
+        throw new MalformedException("a row's values are longer than a buffer holds");
+      }
       int step = in.skip(stepBytes + (lengths >>> NumberedRows.STEP_BITS));
       time += NumberedRows.stepAt(array, step, stepBytes);
       nanos[at / ROW_INTS] = time;
@@ -100,6 +106,34 @@ public final class ForeignRows {
     }
     count += more;
     return valuesBytes;
+  }
+
+  /**
+   * Takes out those rows of the last part whose key it spells out, and is no {@linkplain
+   * Keys#isRunOfLabels run of labels}. Returns one such key, if there is any.
+   */
+  public @Nullable Slice removeMalformed(Part part) {
+    Slice malformed = null;
+    soundKeys.clear();
+    int kept = part.firstRow;
+    for (int row = part.firstRow; row < part.endRow; row++) {
+      int text = rows[row * ROW_INTS + KEY] - part.knownTexts;
+      if (text >= 0 && !soundKeys.get(text)) {
+        Slice key = texts.text(part.firstText + text);
+        if (!Keys.isRunOfLabels(key)) {
+          malformed = key;
+          continue;
+        }
+        soundKeys.set(text);
+      }
+      if (kept < row) {
+        System.arraycopy(rows, row * ROW_INTS, rows, kept * ROW_INTS, ROW_INTS);
+        nanos[kept] = nanos[row];
+      }
+      kept++;
+    }
+    count = kept;
+    return malformed;
   }
 
   /** Reads a row's two numbers and returns its lengths, nearly always from one word. */

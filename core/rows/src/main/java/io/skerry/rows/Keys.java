@@ -2,6 +2,7 @@ package io.skerry.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
@@ -16,9 +17,15 @@ public final class Keys {
   public static final Comparator<String> NAME_ORDER =
       Comparator.comparing(name -> name.getBytes(UTF_8), Arrays::compareUnsigned);
 
+  private static final int UTF8_BYTES_PER_CHAR_MAX = 3;
+  private static final int SHOWN_BYTES = 100;
+
   private Keys() {}
 
-  /** The key of these labels, which must not include the metric name. */
+  /**
+   * The key of these labels, which must not include the metric name. It must {@linkplain #canHold
+   * hold} each name and value.
+   */
   public static Slice encode(Map<String, String> labels) {
     ByteWriter out = new ByteWriter();
     labels.entrySet().stream()
@@ -26,15 +33,49 @@ public final class Keys {
         .sorted(Map.Entry.comparingByKey(NAME_ORDER))
         .forEachOrdered(
             label -> {
-              out.writeString(label.getKey());
-              out.writeString(label.getValue());
+              write(label.getKey(), out);
+              write(label.getValue(), out);
             });
     return Slice.of(out.toArray());
   }
 
+  private static void write(String text, ByteWriter out) {
+    byte[] bytes = text.getBytes(UTF_8);
+    Invariant.check(bytes.length <= Rows.MAX_KEY_BYTES, "a key's lengths take up to two bytes");
+    out.writeSized(Slice.of(bytes));
+  }
+
   /** Whether a name or value is short enough to be in a key, whose lengths take up to two bytes. */
   public static boolean canHold(String text) {
-    return text.getBytes(UTF_8).length < 1 << 14;
+    return text.length() <= Rows.MAX_KEY_BYTES / UTF8_BYTES_PER_CHAR_MAX
+        || text.getBytes(UTF_8).length <= Rows.MAX_KEY_BYTES;
+  }
+
+  /** Whether a text can be read as labels, as every key and some schemas can. */
+  public static boolean isRunOfLabels(Slice text) {
+    byte[] array = text.array();
+    int at = text.offset();
+    int parts = 0;
+    while (at < text.end() && (array[at] >= 0 || (at + 1 < text.end() && array[at + 1] >= 0))) {
+      at = textEnd(array, at);
+      parts++;
+    }
+    return at == text.end() && parts % 2 == 0;
+  }
+
+  /** The ends of a key that is no {@linkplain #isRunOfLabels run of labels}, safe for a log. */
+  public static String describeMalformed(Slice key) {
+    StringBuilder text = new StringBuilder();
+    for (int at = 0; at < key.length(); at++) {
+      int next = Byte.toUnsignedInt(key.array()[key.offset() + at]);
+      if (at < SHOWN_BYTES || at >= key.length() - SHOWN_BYTES) {
+        boolean plain = next >= ' ' && next <= '~' && next != '\\';
+        text.append(plain ? Character.toString(next) : "\\x%02x".formatted(next));
+      } else if (at == SHOWN_BYTES) {
+        text.append("...");
+      }
+    }
+    return text.toString();
   }
 
   /** The labels, in the key's order. */

@@ -27,6 +27,13 @@ public final class NumberCache {
   public static final long NOT_FOUND = 1;
 
   public static final int NUMBER_BITS = 22;
+
+  /**
+   * A table's numbers that gateways can use are below this. A leader's own have 24 bits, which
+   * leaves room for the texts of the largest part.
+   */
+  public static final int NUMBER_LIMIT = 1 << NUMBER_BITS;
+
   public static final int STAMP_MAX = (1 << (Long.SIZE - NUMBER_BITS - Rows.KEY_BITS)) - 1;
 
   // The words of a slot. The second is the top of the hash, above the home.
@@ -155,8 +162,13 @@ public final class NumberCache {
    */
   public static long entry(int stamp, int number, int keyLength) {
     Invariant.check(
-        stamp > 0 && stamp <= STAMP_MAX && number >>> NUMBER_BITS == 0, "an entry's fields fit");
+        stamp > 0 && stamp <= STAMP_MAX && holds(number, keyLength), "an entry's fields fit");
     return ((long) stamp << NUMBER_BITS | number) << Rows.KEY_BITS | keyLength;
+  }
+
+  /** Whether an {@link #entry} is wide enough for these. */
+  public static boolean holds(int number, int keyLength) {
+    return number >>> NUMBER_BITS == 0 && keyLength >>> Rows.KEY_BITS == 0;
   }
 
   public static int stamp(long entry) {

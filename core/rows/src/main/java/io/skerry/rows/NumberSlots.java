@@ -13,9 +13,6 @@ import io.skerry.base.Invariant;
 public final class NumberSlots {
   public static final int ABSENT = -1;
 
-  /** Leaves room for the texts of the largest part, which has under 2^22 rows. */
-  public static final int FULL_COUNT = 1 << 22;
-
   private static final int SLOTS_MIN = 8;
   private static final long NUMBER_MASK = ~Digests.HASH_MASK;
 

@@ -64,8 +64,8 @@ public final class Numbering {
   }
 
   /** Whether it must be replaced before more rows are written. */
-  public boolean isFull(long maxDefinedBytes) {
-    return count >= NumberSlots.FULL_COUNT || definedBytes >= maxDefinedBytes;
+  public boolean isFull(int maxTexts, long maxDefinedBytes) {
+    return count >= maxTexts || definedBytes >= maxDefinedBytes;
   }
 
   /** How many texts have a number. */

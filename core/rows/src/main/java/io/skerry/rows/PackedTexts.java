@@ -86,7 +86,8 @@ public final class PackedTexts {
 
   /** Returns the text's offset. */
   int append(Slice text) {
-    boolean labels = isRunOfLabels(text);
+    // The log does not say which texts are keys.
+    boolean labels = Keys.isRunOfLabels(text);
     int offset = begin(text, labels);
     for (int at = text.offset(), end; labels && at < text.end(); at = end) {
       end = labelEnd(text.array(), at);
@@ -318,18 +319,6 @@ public final class PackedTexts {
     size = Bytes.putVarLong(array, size, number);
     System.arraycopy(rest.array(), rest.offset(), array, size, rest.length());
     size += rest.length();
-  }
-
-  /** True of every key. The log does not say which texts are keys, and some schemas pass too. */
-  private static boolean isRunOfLabels(Slice text) {
-    byte[] array = text.array();
-    int at = text.offset();
-    int parts = 0;
-    while (at < text.end() && (array[at] >= 0 || (at + 1 < text.end() && array[at + 1] >= 0))) {
-      at = Keys.textEnd(array, at);
-      parts++;
-    }
-    return at == text.end() && parts % 2 == 0;
   }
 
   private static int labelEnd(byte[] key, int label) {

@@ -2,6 +2,7 @@ package io.skerry.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
@@ -121,6 +122,7 @@ public final class RowsBuilder {
    * @param skip the size of some first labels of the key that are not partition labels, or 0
    */
   public void addKey(int length, int skip) {
+    Invariant.check(length <= Rows.MAX_KEY_BYTES, "a key's length fits its field");
     byte[] array = bodies.array();
     textOffset = bodies.size();
     sentLength = 0;
@@ -200,6 +202,7 @@ public final class RowsBuilder {
 
   /** Takes in the values that were written at {@link #end}, as a row with the last key. */
   public void addRow(Schema schema, int values, long nanos, int length) {
+    Invariant.check(length <= Rows.MAX_VALUES_BYTES, "a row's length fits its field");
     makeRoom(1);
     boolean shared = rowsOfKey++ > 0;
     int offset = bodies.size();
@@ -251,6 +254,14 @@ public final class RowsBuilder {
     schemaHeapBytes += RoutedRows.HEAP_PER_SCHEMA + schema.bytes().length();
     schemaSlots[slot] = schemaCount;
     return schemaCount++;
+  }
+
+  /**
+   * Whether a row has the last {@link #key}, whose hash must then stay. Rows that share a key are
+   * charged for it once, and a frame spells it out once for each hash.
+   */
+  public boolean keyHasRow() {
+    return rowsOfKey > 0;
   }
 
   /** Whether the last row shares its key with the one before it. */

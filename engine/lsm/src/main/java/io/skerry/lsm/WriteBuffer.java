@@ -3,6 +3,7 @@ package io.skerry.lsm;
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.buffer.Inbox;
+import io.skerry.lsm.migration.MalformedRows;
 import io.skerry.rows.Aliases;
 import io.skerry.rows.Digests;
 import io.skerry.rows.Spellings;
@@ -142,6 +143,11 @@ public final class WriteBuffer {
     return FLUSH_HEAP_PER_LABEL * labels
         + FLUSH_HEAP_PER_ROW * rows
         + FLUSH_HEAP_PER_BYTE * memoryBytes;
+  }
+
+  /** The rows that it has not taken, if any. It must be frozen. */
+  public @Nullable MalformedRows setAside() {
+    return inbox == null ? null : inbox.setAside();
   }
 
   /** The part of the {@link #memoryBytes} that is set aside for rows to come. */

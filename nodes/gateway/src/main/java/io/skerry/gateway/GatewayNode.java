@@ -551,7 +551,12 @@ public final class GatewayNode implements Node {
           retransmitter.pause(region);
         }
       }
-      case WriteMessage.Renumber _ -> numbers.forget(region);
+      case WriteMessage.Renumber _ -> {
+        // Every gateway is told, also one that has yet to hear of the region.
+        if (region < numbers.regions()) {
+          numbers.forget(region);
+        }
+      }
       case WriteMessage.Split split -> {
         partitioner.spreadOver(split.spread());
         routes().split(region, split.firstChild());

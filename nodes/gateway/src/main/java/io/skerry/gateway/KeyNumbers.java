@@ -166,12 +166,17 @@ final class KeyNumbers {
       int tag = request.tags().offset() + NumberRequest.TAG_BYTES * text;
       int length = Bytes.getInt(tags, tag + TAG_LENGTH - Short.BYTES) >>> Short.SIZE;
       boolean ofSchema = length == OF_SCHEMA;
+      int keyLength = ofSchema ? 0 : length;
+      if (!NumberCache.holds(answer.number(text), keyLength)) {
+        // A leader of 0.9.0 may tell such a number. Its text stays spelled out.
+        continue;
+      }
       caches.add(
           ofSchema,
           Bytes.getLong(tags, tag),
           (long) Bytes.getInt(tags, tag + TAG_HIGH) << Integer.SIZE,
           Bytes.getInt(tags, tag + TAG_PARTITION),
-          NumberCache.entry(stamps[region], answer.number(text), ofSchema ? 0 : length));
+          NumberCache.entry(stamps[region], answer.number(text), keyLength));
     }
   }
 

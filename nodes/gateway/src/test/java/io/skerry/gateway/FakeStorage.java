@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** A storage node that keeps to the write protocol, over regions that all such nodes share. */
 final class FakeStorage implements Network.Receiver<WriteMessage> {
@@ -78,6 +79,12 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
 
   /** False for a node of 0.8.0. */
   boolean tellsNumbers = true;
+
+  /** Added to the numbers that it tells. */
+  int numberExcess;
+
+  /** For its next reply. */
+  final List<WriteMessage.Notice> news = new ArrayList<>();
 
   long behindMillis;
 
@@ -184,7 +191,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
     ByteWriter numbers = new ByteWriter();
     part.definitions().stream()
         .limit(request.texts())
-        .forEach(text -> numbers.writeInt(region.numberOf(text)));
+        .forEach(text -> numbers.writeInt(region.numberOf(text) + numberExcess));
     boolean continues = region.prefix(request.known().count()).equals(request.known());
     new NumberAnswer(
             id,
@@ -208,7 +215,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
             slot,
             generation,
             done,
-            notices,
+            Stream.concat(news.stream(), notices.stream()).toList(),
             room,
             clockNanos,
             periods,
@@ -218,6 +225,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
             context.loop().wallMillis() - behindMillis,
             Slice.of(answers.toArray())));
     answers.reset();
+    news.clear();
   }
 
   private WriteMessage.Notice whoLeads(int id) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.NumberCache;
 import io.skerry.rows.RoutedRows;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
@@ -169,6 +170,33 @@ class PackingTest {
     }
 
     assertThat(rig.nodes).allMatch(node -> node.framesWithRows == 4);
+    assertRegionsHoldWhatWasWritten();
+  }
+
+  @Test
+  void textsWhoseNumbersAreTooWideStaySpelledOut() {
+    rig.nodes.forEach(node -> node.numberExcess = NumberCache.NUMBER_LIMIT);
+    store(packer.pack(rows(500, 100)));
+    store(packer.pack(rows(500, 100)));
+
+    assertRegionsHoldWhatWasWritten();
+  }
+
+  @Test
+  void noticesOfARegionThatItHasNotHeardOfChangeNothing() {
+    int unknown = 10 * Rig.REGIONS;
+    rig.nodes
+        .getFirst()
+        .news
+        .addAll(
+            List.of(
+                new WriteMessage.Renumber(unknown),
+                new WriteMessage.Wait(unknown),
+                new WriteMessage.Split(unknown, unknown + 1, 0),
+                new WriteMessage.Leader(unknown, 1, "s0", rig.address(0))));
+    store(packer.pack(rows(500, 100)));
+    store(packer.pack(rows(500, 100)));
+
     assertRegionsHoldWhatWasWritten();
   }
 

@@ -26,11 +26,16 @@ import org.junit.jupiter.api.Test;
 
 /** What a leader tells gateways of its table's numbers, and which of theirs it takes. */
 class GatewayNumbersTest {
+  private static final int TABLE_TEXTS = 100;
+
   private final Rig rig =
       new Rig(
           1,
           1,
-          StorageSettings.tiny().withWriteBufferBytes(1 << 20).withFlushAge(Duration.ofHours(1)));
+          StorageSettings.tiny()
+              .withWriteBufferBytes(1 << 20)
+              .withFlushAge(Duration.ofHours(1))
+              .withTableTexts(TABLE_TEXTS));
   private final SimHost host = rig.world.addHost(Role.GATEWAY, "other");
   private final List<WriteMessage.Reply> replies = new ArrayList<>();
   private LongSupplier nowNanos;
@@ -91,6 +96,28 @@ class GatewayNumbersTest {
             new TablePrefix(told.table(), told.count(), told.checksum() + 1))) {
       assertThat(ask(other, 1).request().known()).isEqualTo(TablePrefix.NONE);
     }
+  }
+
+  @Test
+  void aTableThatPassedItsLimitWhileItWasLoadedIsNotContinued() {
+    writeByAnotherGateway(0, TABLE_TEXTS - 5);
+    rig.flush(0);
+    rig.world.store().delayGets(key -> key.endsWith(".table"), Duration.ofSeconds(1));
+    rig.host("s1").losePower();
+    rig.lead("s2", 0);
+    writeByAnotherGateway(200, 220);
+    assertAllShow();
+
+    own = new Numbering();
+    Slice tags = Slice.of(new byte[NumberRequest.TAG_BYTES * 2]);
+    assertThat(send(0, 1, List.of(new NumberRequest(TablePrefix.NONE, tags)))).isTrue();
+    assertThat(replies).allMatch(reply -> reply.numbers().length() == 0);
+
+    rig.flush(0);
+    assertThat(ask(TablePrefix.NONE, 10).table().count()).isEqualTo(11);
+    rig.host("s2").losePower();
+    rig.lead("s3", 0);
+    assertAllShow();
   }
 
   @Test

@@ -9,11 +9,19 @@ import io.skerry.rows.ForeignRows;
 import io.skerry.rows.Numbering;
 import io.skerry.rows.Rows;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Takes apart what a {@link NumberedFrameWriter} built. Reusable. */
 public final class NumberedFrameReader {
+  /**
+   * Rows that were taken out of a part for their malformed keys, which gateways up to 0.9.0 can
+   * send. The rest of the part is other senders', and goes on.
+   */
+  public record Refusal(int rows, Slice someKey) {}
+
   // For each part. One more first text ends the last.
   private static final int NUMBERING = 0;
   private static final int KNOWN_TEXTS = 1;
@@ -28,6 +36,7 @@ public final class NumberedFrameReader {
   private static final int PART_INTS = 7;
 
   private final ForeignRows rows;
+  private final Map<Integer, Refusal> refusals = new HashMap<>();
   private int[] heads = new int[16 * PART_INTS];
   private long cut;
   private final ByteReader in = new ByteReader(Slice.EMPTY);
@@ -69,6 +78,7 @@ public final class NumberedFrameReader {
     requests = Slice.EMPTY;
     parts = 0;
     rows.clear();
+    refusals.clear();
   }
 
   public int parts() {
@@ -126,10 +136,17 @@ public final class NumberedFrameReader {
 
   /** The same for a part whose known texts do not have the region's numbers. */
   public Slice translate(int part, Numbering own, ByteWriter definitions, IntUnaryOperator known) {
-    var range =
-        new ForeignRows.Part(
-            firstRow(part), endRow(part), knownTexts(part), firstText(part), firstText(part + 1));
-    return rows.number(range, own, definitions, known);
+    return rows.number(rangeOf(part), own, definitions, known);
+  }
+
+  private ForeignRows.Part rangeOf(int part) {
+    return new ForeignRows.Part(
+        firstRow(part), endRow(part), knownTexts(part), firstText(part), firstText(part + 1));
+  }
+
+  /** What the part had besides its {@link #rows}, if anything. */
+  public @Nullable Refusal refusal(int part) {
+    return refusals.isEmpty() ? null : refusals.get(part);
   }
 
   /** See {@link ForeignRows#touch}. */
@@ -137,9 +154,10 @@ public final class NumberedFrameReader {
     return rows.touch(firstText(part), firstText(part + 1), own, step);
   }
 
+  /** None for a part with a {@link #refusal}, so that its keys keep coming spelled out. */
   public @Nullable NumberRequest request(int part) {
     int offset = heads[part * PART_INTS + REQUEST] - 1;
-    return offset < 0
+    return offset < 0 || refusal(part) != null
         ? null
         : NumberRequest.read(new ByteReader(requests.slice(offset, requests.length() - offset)));
   }
@@ -184,6 +202,17 @@ public final class NumberedFrameReader {
         rows.readRows(
             in, count, heads[at + KNOWN_TEXTS] + rows.textCount() - heads[at + FIRST_TEXT]);
     endPart(spelledBytes, rows.count());
+    if (spelledTexts(parts - 1) > 0) {
+      removeMalformed(parts - 1);
+    }
+  }
+
+  private void removeMalformed(int part) {
+    Slice key = rows.removeMalformed(rangeOf(part));
+    if (key != null) {
+      refusals.put(part, new Refusal(endRow(part) - rows.count(), key));
+      firstRows[part + 1] = rows.count();
+    }
   }
 
   private void reset(Slice source) {

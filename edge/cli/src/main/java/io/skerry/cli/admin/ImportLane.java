@@ -45,7 +45,6 @@ final class ImportLane {
   private static final int ROW_OVERHEAD_BYTES = 24;
   private static final int ROWS_OF_A_BUCKET = 7;
   private static final int TIMESTAMP_BYTES = 22;
-  private static final int REPEATED_TIMES_MAX = 1000;
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final Duration RETRY_GAP = Duration.ofSeconds(1);
   private static final String PARTIAL = "partial write: ";
@@ -127,20 +126,8 @@ final class ImportLane {
     body.write(series.head());
     int count = 0;
     times.reset();
-    for (int extra = 0, lastTime = 0; count < left; count++) {
-      // The gateway refuses two values for one timestamp only if it finds them in one line.
-      if (count > 0
-          && isFull(count)
-          && (points + count >= pointsMax
-              || ++extra > REPEATED_TIMES_MAX
-              || !series
-                  .timestamps()
-                  .peek()
-                  .equals(times.slice().slice(lastTime, times.size() - lastTime)))) {
-        break;
-      }
+    for (; count < left && (count == 0 || !isFull(count)); count++) {
       times.writeByte(count == 0 ? '[' : ',');
-      lastTime = times.size();
       series.timestamps().copyNext(times);
       int before = append(count == 0 ? ",\"values\":[" : ",").size();
       series.values().copyNext(body);

@@ -1,6 +1,7 @@
 package io.skerry.cli.admin;
 
 import io.skerry.base.NameKeptApart;
+import io.skerry.ingest.json.RepeatedTimes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -48,7 +49,13 @@ final class Importer {
     try (var reader = new SeriesReader(source, in, SERIES_MEMORY_BYTES)) {
       for (SeriesReader.Series series; (series = reader.next(announcements)) != null; count++) {
         check.accept(series);
-        laneOf(series.labels()).add(series);
+        if (series.twiceValued() instanceof String time) {
+          System.err.println(
+              series.where() + ": " + RepeatedTimes.refusal("the timestamp " + time));
+          totals.rejected().addAndGet(series.values().count());
+        } else {
+          laneOf(series.labels()).add(series);
+        }
       }
     }
     return count;

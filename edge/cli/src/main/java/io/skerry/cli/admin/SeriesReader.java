@@ -35,6 +35,8 @@ final class SeriesReader implements Closeable {
    * A series whose spools hold until the next is read.
    *
    * @param head its line's other members, as a JSON object that is still open
+   * @param twiceValued a timestamp for which it has two values, if there is one. The line may be
+   *     cut between those, so the gateway cannot be left to refuse it
    */
   record Series(
       String where,
@@ -42,9 +44,11 @@ final class SeriesReader implements Closeable {
       Slice head,
       boolean ofBuckets,
       Spool values,
-      Spool timestamps) {}
+      Spool timestamps,
+      @Nullable String twiceValued) {}
 
   private final String source;
+  private final int memoryBytes;
   private final JsonParser json;
   private final Spool values;
   private final Spool timestamps;
@@ -52,6 +56,7 @@ final class SeriesReader implements Closeable {
 
   SeriesReader(String source, InputStream in, int memoryBytes) throws IOException {
     this.source = source;
+    this.memoryBytes = memoryBytes;
     try {
       json = JSON.createParser(BareInfinities.respelled(in));
     } catch (JacksonException unreadable) {
@@ -137,7 +142,14 @@ final class SeriesReader implements Closeable {
     timestamps.startReading();
     byte[] text = JSON.writeValueAsBytes(head);
     Slice open = new Slice(text, 0, text.length - 1);
-    return new Series(where, head.path("metric"), open, head.has("buckets"), values, timestamps);
+    // A pair's bucket comes with its notes, all at one time.
+    boolean ofBuckets = head.has("buckets");
+    String twiceValued =
+        ofBuckets
+            ? null
+            : new RepeatedValues(timestamps, values, head.path("integers").asBoolean(false))
+                .find(memoryBytes);
+    return new Series(where, head.path("metric"), open, ofBuckets, values, timestamps, twiceValued);
   }
 
   private void readArray(Spool spool) throws IOException {

@@ -11,11 +11,12 @@ import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A list of JSON values as text, written once and then read once. What outgrows a block goes to a
+ * A list of JSON values as text, written once and then read. What outgrows a block goes to a
  * temporary file, since a series' first timestamp comes only after its last value.
  */
 final class Spool implements Closeable {
@@ -23,10 +24,11 @@ final class Spool implements Closeable {
 
   private final int blockBytes;
   private final ByteWriter block = new ByteWriter();
-  private final ArrayDeque<Integer> spilledSizes = new ArrayDeque<>();
+  private final List<Integer> spilledSizes = new ArrayList<>();
   private @Nullable FileChannel file;
   private long count;
   private int position;
+  private int blocksRead;
 
   Spool(int blockBytes) {
     this.blockBytes = blockBytes;
@@ -61,22 +63,29 @@ final class Spool implements Closeable {
   void startReading() throws IOException {
     if (!spilledSizes.isEmpty()) {
       spill();
+    }
+    rewind();
+  }
+
+  /** Has the reading start again. */
+  void rewind() throws IOException {
+    if (!spilledSizes.isEmpty()) {
+      block.reset();
       file().position(0);
     }
+    blocksRead = 0;
     position = 0;
   }
 
   /** Appends the next value to a writer. */
   void copyNext(ByteWriter out) throws IOException {
-    Slice next = peek();
-    out.write(next);
-    position = next.end() + 1;
+    out.write(next());
   }
 
-  /** The next value, which holds until it has been copied. */
-  Slice peek() throws IOException {
+  /** The next value, which holds until the one after it is read. */
+  Slice next() throws IOException {
     if (position == block.size()) {
-      int size = spilledSizes.remove();
+      int size = spilledSizes.get(blocksRead++);
       block.reset();
       block.setSize(Channels.newInputStream(file()).readNBytes(block.reserve(size), 0, size));
       position = 0;
@@ -85,7 +94,9 @@ final class Spool implements Closeable {
     while (block.array()[end] != END) {
       end++;
     }
-    return new Slice(block.array(), position, end - position);
+    Slice value = new Slice(block.array(), position, end - position);
+    position = end + 1;
+    return value;
   }
 
   @Override

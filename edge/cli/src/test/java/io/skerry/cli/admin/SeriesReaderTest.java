@@ -1,6 +1,7 @@
 package io.skerry.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +59,35 @@ class SeriesReaderTest {
       assertThat(read(" ".repeat(blanks) + text, 100))
           .containsExactly("1 +INF", "2 \"+Inf\"", "3 -Infinity", "4 -INF");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 1 << 20})
+  void aTimestampWithTwoValuesIsFoundHoweverFarApartTheyAre(int memoryBytes) throws IOException {
+    String values = "1,".repeat(5000);
+    String times = IntStream.range(0, 5000).mapToObj(time -> time + ",").collect(joining());
+    String line =
+        "{\"metric\":{},%s\"values\":[" + values + "%s],\"timestamps\":[" + times + "%s]}";
+    String lines =
+        line.formatted("", "2", "7")
+            + line.formatted("", "2", "7.0")
+            + line.formatted("", "0,-0", "0.5,0.50")
+            + line.formatted("\"integers\":true,", "1.0", "7")
+            + line.formatted("", "1.0,2", "7,-1")
+            + line.formatted("\"buckets\":true,", "2", "7");
+
+    List<String> found = new ArrayList<>();
+    try (var reader =
+        new SeriesReader("", new ByteArrayInputStream(lines.getBytes(UTF_8)), memoryBytes)) {
+      for (SeriesReader.Series series; (series = reader.next()) != null; ) {
+        found.add(series.twiceValued());
+      }
+    }
+    assertThat(found).containsExactly("7", "7.0", "0.50", "7", null, null);
+    assertThat(read(line.formatted("", "2", "-1"), memoryBytes))
+        .hasSize(5001)
+        .startsWith("0 1")
+        .endsWith("4999 1", "-1 2");
   }
 
   @Test

@@ -151,6 +151,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Reque
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    var _ = channel.closeFuture().addListener(_ -> releaseSoon());
     allow(server.limits().idle());
     watchDeadline();
   }
@@ -261,8 +262,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Reque
     }
   }
 
-  @Override
-  public void channelInactive(ChannelHandlerContext context) {
+  /**
+   * Netty tells no handler of a close that falls into a move between loops, so this follows the
+   * close itself. It waits for the task in hand, which may be the one that closed.
+   */
+  private void releaseSoon() {
+    EventLoop loop = channel.eventLoop();
+    if (!loop.isShutdown()) {
+      loop.execute(() -> onLoop(this::release));
+    }
+  }
+
+  private void release() {
     stopWatching();
     dropPipelined();
     heads.release();

@@ -85,6 +85,27 @@ class BulkTest {
         .containsSubsequence("HTTP/1.1 503", "HTTP/1.1 204", "HTTP/1.1 503");
   }
 
+  /** The refusal of the first moves the connection, while the rest is parked and the reset read. */
+  @Test
+  void connectionsThatAreResetWhileTheyMoveGiveTheirMemoryBack() throws Exception {
+    String request = "POST %s HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s";
+    String all =
+        request.formatted("/refuse", 1, "x")
+            + request.formatted("/write", 2 * REST_BYTES, "p".repeat(REST_BYTES));
+    for (int client = 0; client < 2 * CROWD; client++) {
+      try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+        socket.setSoLinger(true, 0);
+        socket.getOutputStream().write(all.getBytes(UTF_8));
+      }
+    }
+    // Connections are accepted in order.
+    assertThat(finish(begin("p"))).containsOnly("HTTP/1.1 204");
+
+    while (server.bodyBytes() > 0) {
+      Thread.sleep(1);
+    }
+  }
+
   /** Opens connections, and then sends the start of a body on each. */
   private List<Socket> begin(String letter) throws IOException {
     List<Socket> opened = new ArrayList<>();

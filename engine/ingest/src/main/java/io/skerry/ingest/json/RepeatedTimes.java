@@ -11,8 +11,15 @@ import java.util.Arrays;
  * Refuses a JSON line that has two values for one timestamp, since only one could be kept. A plain
  * export gives such a line for points within one millisecond. An equal value may come twice.
  */
-final class RepeatedTimes {
+public final class RepeatedTimes {
   private RepeatedTimes() {}
+
+  /** Why such a line is left out. */
+  public static String refusal(String time) {
+    return "it has two values for %s; remove one, or if the file is an export, make it again with"
+            .formatted(time)
+        + " exact=true, which keeps the times of points within one millisecond";
+  }
 
   /** Takes a line's times as longs, and as many values. Rising times cost one pass. */
   static void check(ByteWriter timestamps, ByteWriter values) throws Flaw {
@@ -40,10 +47,7 @@ final class RepeatedTimes {
       int place = Arrays.binarySearch(sorted, timeAt(timestamps, index));
       if (ends[place] > 0
           && !Arrays.equals(values, starts[place], ends[place], values, start, reader.position())) {
-        throw new Flaw(
-            "it has two values for %s; remove one, or if the file is an export, make it again with"
-                    .formatted(Instant.EPOCH.plusNanos(sorted[place]))
-                + " exact=true, which keeps the times of points within one millisecond");
+        throw new Flaw(refusal(Instant.EPOCH.plusNanos(sorted[place]).toString()));
       }
       starts[place] = start;
       ends[place] = reader.position();

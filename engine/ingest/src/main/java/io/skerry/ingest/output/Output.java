@@ -152,6 +152,11 @@ public final class Output {
     return rows.key();
   }
 
+  /** See {@link RowsBuilder#keyHasRow}. */
+  public boolean lastKeyHasRow() {
+    return rows.keyHasRow();
+  }
+
   /** See {@link RowsBuilder#addRow}. */
   public void addRow(Schema schema, int values, long nanos, int length) {
     rows.addRow(schema, values, nanos, length);

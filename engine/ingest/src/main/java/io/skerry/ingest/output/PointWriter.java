@@ -74,6 +74,11 @@ public final class PointWriter {
     if (all.size() > STORED_LABELS) {
       throw new Flaw(TOO_MANY_STORED_LABELS);
     }
+    for (Map.Entry<String, String> label : all.entrySet()) {
+      if (!Keys.canHold(label.getKey()) || !Keys.canHold(label.getValue())) {
+        throw new Flaw(Output.KEY_TOO_LARGE);
+      }
+    }
     Slice labels = Keys.encode(all);
     effort().spell(labels.length());
     Slice key = ReplicaMarks.replaceLabel(replicaLabel.getBytes(UTF_8), labels);

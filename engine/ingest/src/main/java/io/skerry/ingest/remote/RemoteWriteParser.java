@@ -141,7 +141,7 @@ public final class RemoteWriteParser {
         number++;
       } else {
         in.position = run.start(index);
-        if (readSeries(run.end(index), false) == run.sample(index)) {
+        if (readSeries(run.end(index), false) == run.sample(index) && !output.lastKeyHasRow()) {
           run.nameBySentLabels(index, output.lastKey());
         }
       }

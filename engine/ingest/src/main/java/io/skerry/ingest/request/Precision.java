@@ -26,11 +26,16 @@ public enum Precision {
   /** In seconds this is the year 2128. A larger number is taken to be in a finer unit. */
   private static final long AUTO_BOUND = 5_000_000_000L;
 
-  /** In seconds this is the year 1973. A smaller number is no clock's reading in any unit. */
+  /** In seconds this is the year 1973. */
   private static final long EARLIEST_SECONDS = 100_000_000;
 
+  /** In hours, the years 2001 and 2060. Examples use small numbers, so this range is narrower. */
+  private static final long EARLIEST_HOURS = 271_752;
+
+  private static final long LATEST_HOURS = 788_928;
+
   private static final List<String> COARSER_UNITS =
-      Stream.of("s", "ms", "us")
+      Stream.of("h", "m", "s", "ms", "us")
           .map(
               unit ->
                   "with no precision the timestamp is in nanoseconds, and so in 1970; add precision=%s to the URL, or precision=ns if 1970 is meant"
@@ -68,9 +73,17 @@ public enum Precision {
     return time >= 1_000_000_000 && time < AUTO_BOUND;
   }
 
-  /** Why a timestamp is not taken as nanoseconds: in a coarser unit it is from 1973 to 2128. */
+  /** Why a timestamp is not taken as nanoseconds: in a coarser unit it is a clock's reading. */
   public static @Nullable String objectionToNanos(long time) {
-    for (int unit = 0; unit < COARSER_UNITS.size(); unit++, time /= 1000) {
+    if (time < EARLIEST_SECONDS) {
+      for (int unit = 0; unit < 2; unit++, time /= 60) {
+        if (time >= EARLIEST_HOURS && time < LATEST_HOURS) {
+          return COARSER_UNITS.get(unit);
+        }
+      }
+      return null;
+    }
+    for (int unit = 2; unit < COARSER_UNITS.size(); unit++, time /= 1000) {
       if (time >= EARLIEST_SECONDS && time < AUTO_BOUND) {
         return COARSER_UNITS.get(unit);
       }

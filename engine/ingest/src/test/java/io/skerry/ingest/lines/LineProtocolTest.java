@@ -403,7 +403,14 @@ class LineProtocolTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1800000000, s", "946684800, s", "1800000000123, ms", "1800000000123456, us"})
+  @CsvSource({
+    "499888, h",
+    "29993329, m",
+    "1800000000, s",
+    "946684800, s",
+    "1800000000123, ms",
+    "1800000000123456, us"
+  })
   void aCoarserTimestampIsRefusedUnlessThePrecisionIsGiven(long time, String unit) {
     String body = "m v=1 " + time + "\nm v=2 1800000000123456789\nm v=3 7\nm v=4 -" + time;
     Parsed presumed = parse(body, Precision.PRESUMED_NANOSECONDS, RequestLabels.NONE);

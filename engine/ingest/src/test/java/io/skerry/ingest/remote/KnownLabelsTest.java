@@ -94,6 +94,25 @@ class KnownLabelsTest {
     assertThat(again.rows().heapBytes()).isLessThan(message.length / 10);
   }
 
+  @Test
+  void aKeyIsChargedForOnceForEachHashByWhichAFrameWouldSpellItOut() {
+    WriteParser parser = new WriteParser(BY_SITE);
+    var known = new KnownKeys(parser, 1 << 20);
+    List<Series> forms =
+        IntStream.range(0, 100)
+            .mapToObj(at -> Series.of(1, NOW + at, "__name__", "m", "site", "s", "x" + at, ""))
+            .toList();
+    Slice body = RemoteWrites.snappy(RemoteWrites.encode(false, forms));
+    var given = RequestLabels.of(Map.of("long", "v".repeat(1000)));
+
+    for (int request = 0; request < 3; request++) {
+      RoutedRows rows = known.learn(parser.remoteWrite(body, false, given)).rows();
+      long hashes = IntStream.range(0, rows.count()).mapToLong(rows::keyHashLow).distinct().count();
+      assertThat(rows.count()).isEqualTo(100);
+      assertThat(rows.bytes()).isGreaterThan(hashes * rows.keyLength(0));
+    }
+  }
+
   /** A key that is parsed only when it is read gets an array of its own. */
   private static boolean isParsed(RoutedRows rows, int row) {
     return rows.key(row).array().length == rows.bodies().length;

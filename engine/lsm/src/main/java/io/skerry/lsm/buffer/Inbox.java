@@ -2,6 +2,7 @@ package io.skerry.lsm.buffer;
 
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.migration.MalformedRows;
 import io.skerry.rows.Spellings;
 import java.util.Arrays;
 import java.util.Objects;
@@ -162,6 +163,11 @@ public final class Inbox {
 
   public long spareBytes() {
     return spareBytes;
+  }
+
+  /** Only once it is closed. */
+  public @Nullable MalformedRows setAside() {
+    return table.setAside();
   }
 
   /** Loads what is left and frees the array. */

@@ -14,6 +14,10 @@ import java.util.function.IntUnaryOperator;
 final class RowLoader {
   private static final int GROUP_ROWS = 128;
   private static final int GROUP_BYTES = 16 << 10;
+
+  /** In place of a row's group. */
+  private static final int SET_ASIDE = -1;
+
   private static final ThreadLocal<RowLoader> OF_THREAD = ThreadLocal.withInitial(RowLoader::new);
 
   private ByteWriter values = new ByteWriter();
@@ -104,13 +108,34 @@ final class RowLoader {
       }
     }
     int left = table.firstStreams().find(keys, schemas, size, groups, slots, others);
-    if (left > 0) {
-      findOthers(table, left);
+    if (left > 0 && !findOthers(table, left)) {
+      size = removeSetAside(size);
     }
     table.add(groups, slots, nanos, values.array(), valueStarts, size);
   }
 
-  private void findOthers(RowTable table, int size) {
+  /** Closes the gaps, and returns how many rows are left. */
+  private int removeSetAside(int size) {
+    byte[] array = values.array();
+    int kept = 0;
+    for (int row = 0, start = 0; row < size; row++) {
+      int end = valueStarts[row + 1];
+      if (groups[row] != SET_ASIDE) {
+        groups[kept] = groups[row];
+        slots[kept] = slots[row];
+        nanos[kept] = nanos[row];
+        System.arraycopy(array, start, array, valueStarts[kept], end - start);
+        valueStarts[kept + 1] = valueStarts[kept] + end - start;
+        kept++;
+      }
+      start = end;
+    }
+    return kept;
+  }
+
+  /** Returns false if some row is set aside. */
+  private boolean findOthers(RowTable table, int size) {
+    boolean foundAll = true;
     StreamIndex index = table.streams();
     for (int at = 0; at < size; at++) {
       ownSchemas[at] = table.ownSchema(schemas[others[at]]);
@@ -135,10 +160,16 @@ final class RowLoader {
       int row = others[at];
       int stream = index.find(keys[row], ownSchemas[at], guesses[at]);
       if (stream == StreamIndex.NONE) {
+        if (!table.admits(keys[row], nanos[row])) {
+          groups[row] = SET_ASIDE;
+          foundAll = false;
+          continue;
+        }
         stream = table.stream(keys[row], schemas[row]);
       }
       groups[row] = Streams.group(index.records(), stream);
       slots[row] = Streams.slot(index.records(), stream);
     }
+    return foundAll;
   }
 }

@@ -1,5 +1,6 @@
 package io.skerry.lsm.buffer;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Bytes;
 import java.util.Arrays;
 
@@ -23,6 +24,8 @@ final class RowTail {
 
   private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
 
+  private static final int OFFSET_LIMIT = 1 << (Integer.SIZE - SLOT_BITS);
+
   /** Oldest first. */
   final RowBlock[] blocks;
 
@@ -42,6 +45,7 @@ final class RowTail {
   }
 
   private RowTail(RowBlock[] blocks, long[] heads, byte[] values) {
+    Invariant.check(values.length <= OFFSET_LIMIT, "a row's offset fits its field");
     this.blocks = blocks;
     this.heads = heads;
     this.values = values;
@@ -100,7 +104,7 @@ final class RowTail {
       return false;
     }
     heads[at] = nanos;
-    heads[at + 1] = (long) order << Integer.SIZE | valueBytes << SLOT_BITS | slot;
+    heads[at + 1] = (long) order << Integer.SIZE | (long) valueBytes << SLOT_BITS | slot;
     valueBytes = Bytes.copyWithSlack(source, offset, values, valueBytes, length);
     count++;
     return true;

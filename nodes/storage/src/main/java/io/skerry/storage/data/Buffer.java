@@ -5,6 +5,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.BufferSnapshot;
 import io.skerry.lsm.SeriesTable;
 import io.skerry.lsm.WriteBuffer;
+import io.skerry.lsm.migration.MalformedRows;
 import io.skerry.rows.Spellings;
 import io.skerry.storage.services.MemoryBudget;
 import java.util.Objects;
@@ -21,6 +22,7 @@ public final class Buffer {
   /** What readers see while an entry is only partly appended. */
   private @Nullable BufferSnapshot shown;
 
+  private @Nullable MalformedRows setAside;
   private long bytes;
   private long pinnedBytes;
   private long flushBytes;
@@ -64,6 +66,11 @@ public final class Buffer {
     return flushBytes;
   }
 
+  /** Once it is frozen. See {@link WriteBuffer#setAside}. */
+  @Nullable MalformedRows setAside() {
+    return setAside;
+  }
+
   long spareBytes() {
     return writable == null ? 0 : writable.spareBytes();
   }
@@ -99,6 +106,7 @@ public final class Buffer {
   void freeze() {
     frozen = Objects.requireNonNull(writable).freeze();
     flushBytes = writable.flushBytes();
+    setAside = writable.setAside();
     writable = null;
     resize(frozen.memoryBytes());
   }

@@ -2,6 +2,7 @@ package io.skerry.storage.data;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.migration.MalformedRows;
 import io.skerry.rows.DeltaRows;
 import io.skerry.rows.Spellings;
 import io.skerry.rows.migration.BatchUnpacker;
@@ -301,7 +302,11 @@ public final class EntryApplier {
     } else if (buffers.hasLiveEntries() && !numbers.adrift()) {
       // While it is adrift no row is added, and a manifest could not say that the rest are
       // unreadable.
+      Buffer live = buffers.live();
       buffers.freeze(marks.toList(), spellings);
+      if (live != null && live.setAside() instanceof MalformedRows rows) {
+        LOG.error("region {}: {}", region, rows.describe());
+      }
       changes.onFrozen(buffers.applied());
     }
   }

@@ -13,6 +13,7 @@ import io.skerry.lsm.FileStore;
 import io.skerry.lsm.SeriesTable;
 import io.skerry.lsm.Volumes;
 import io.skerry.lsm.WriteBuffer;
+import io.skerry.lsm.migration.MalformedRows;
 import io.skerry.rows.DeltaRows;
 import io.skerry.rows.DeltaRowsWriter;
 import io.skerry.rows.Digests;
@@ -37,9 +38,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Turns a region's log entries into points outside a storage node, for an export. */
 public final class LoggedPoints {
+  private static final Logger LOG = LoggerFactory.getLogger(LoggedPoints.class);
   private static final long BUFFER_BYTES = 64 << 20;
 
   /** A later manifest, whose numbers may still be those of entries that have lost their own. */
@@ -195,7 +199,7 @@ public final class LoggedPoints {
 
   /** Notes that the batch has a key, unless it has the other kind of key of that series. */
   private boolean admit(NumberedTexts texts, int number) {
-    if (keysInBatch.get(number)) {
+    if (keysInBatch.get(number) || !texts.mayBeKey(number)) {
       return true;
     }
     Slice key = texts.text(number, new ByteWriter(0));
@@ -239,6 +243,9 @@ public final class LoggedPoints {
     replicatedInBatch.clear();
     if (buffer != null) {
       BufferSnapshot batch = ranked ? buffer.freeze() : buffer.freeze().asOrdered();
+      if (buffer.setAside() instanceof MalformedRows rows) {
+        LOG.error("region {}: {}", latest.region(), rows.describe());
+      }
       var erasures = new Erasures(Cutoffs.NONE, latest.tombstones());
       files.decideNames(latest.files(), Volumes.NONE, List.of(batch), erasures, _ -> true);
       ofLastBatch = new LineSpellings();

@@ -38,6 +38,9 @@ public final class HotKey {
   }
 
   public void sample(Slice key) {
+    if (!Keys.isRunOfLabels(key)) {
+      return;
+    }
     // A split divides rows without partition labels, even while they all have one partition.
     int partition = spreading.partitionOf(key);
     latest[(int) (samples++ % SAMPLES)] = partition;

@@ -6,6 +6,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.SeriesTable;
 import io.skerry.rows.HashedRows;
+import io.skerry.rows.Keys;
 import io.skerry.rows.Numbering;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
@@ -20,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The numbers that a leader's log entries use for keys and schemas.
@@ -29,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * table to go on with, they stay so until its first flush. Gateways are told only the table's.
  */
 final class KeyDictionaryWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(KeyDictionaryWriter.class);
+
   /** So many of a leader's first entries name the table, and then each whose count is 2^n. */
   private static final int ENTRIES_NAMING_TABLE = 16;
 
@@ -130,7 +135,6 @@ final class KeyDictionaryWriter {
       return;
     }
     Numbering continued = Numbering.continuing(table.texts());
-    tableStart = table.startedBy();
     HashedRows hashed = new HashedRows(services.hasher());
     ByteWriter added = new ByteWriter();
     ByteWriter joined = new ByteWriter();
@@ -146,6 +150,11 @@ final class KeyDictionaryWriter {
       joined.write(added.slice());
     }
 
+    if (continued.count() > services.settings().tableTexts()) {
+      // No gateway could be told the last numbers. The next flush starts a new table.
+      return;
+    }
+    tableStart = table.startedBy();
     checksum = continued.checksum();
     unstated = joined.slice();
     firstUnstated = stated;
@@ -291,6 +300,8 @@ final class KeyDictionaryWriter {
   NumberAnswer answer(int region, NumberRequest request, boolean checksPrefix, Slice numbers) {
     Invariant.check(mayTell(), "provisional numbers are not told");
     Numbering table = Objects.requireNonNull(own);
+    Invariant.check(
+        table.count() <= services.settings().tableTexts(), "a number that is told fits its field");
     TablePrefix known = request.known();
     boolean continues =
         checksPrefix
@@ -325,6 +336,15 @@ final class KeyDictionaryWriter {
     int first = numbering.count();
     WriteMessage.Frame frame = arrival.frame();
     NumberedFrameReader parts = arrival.parts();
+    if (parts.refusal(part) instanceof NumberedFrameReader.Refusal(int count, Slice key)) {
+      LOG.error(
+          "region {}: refused {} rows with malformed labels from the gateway in slot {}, such as"
+              + " {}",
+          parts.region(part),
+          count,
+          frame.slot(),
+          Keys.describeMalformed(key));
+    }
     Slice numbers = Slice.EMPTY;
     if (frame.usesTables()) {
       numbers = parts.number(part, numbering, definitions);
@@ -351,6 +371,7 @@ final class KeyDictionaryWriter {
     start = Start.NOTHING;
     if (defines
         && numbering.isFull(
+            services.settings().tableTexts(),
             ofTable ? memory.tableTextBytes() : memory.definitionsPerRegionBytes())) {
       end();
     } else if (defines || repeats || (translates() && parts.spelledTexts(part) > 0)) {

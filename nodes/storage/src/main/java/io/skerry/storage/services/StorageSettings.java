@@ -1,7 +1,9 @@
 package io.skerry.storage.services;
 
+import io.skerry.base.Invariant;
 import io.skerry.lsm.LsmSettings;
 import io.skerry.query.ReadSettings;
+import io.skerry.rows.NumberCache;
 import java.time.Duration;
 
 /**
@@ -14,6 +16,7 @@ import java.time.Duration;
  * @param flushAge the longest that an entry stays only in the log
  * @param deletionDelay how long readers have to finish with a file that is no longer listed
  * @param quietPeriod a table of series starts again if no flush uses half of it for this long
+ * @param tableTexts it also does once it has so many texts. Only tests lower this
  */
 public record StorageSettings(
     long writeBufferBytes,
@@ -22,7 +25,12 @@ public record StorageSettings(
     ReadSettings reads,
     Duration flushAge,
     Duration deletionDelay,
-    Duration quietPeriod) {
+    Duration quietPeriod,
+    int tableTexts) {
+  public StorageSettings {
+    Invariant.check(tableTexts <= NumberCache.NUMBER_LIMIT, "a table's numbers fit their field");
+  }
+
   public static StorageSettings defaults() {
     return new StorageSettings(
         256L << 20,
@@ -31,7 +39,8 @@ public record StorageSettings(
         ReadSettings.defaults(),
         Duration.ofMinutes(30),
         Duration.ofMinutes(5),
-        Duration.ofDays(1));
+        Duration.ofDays(1),
+        NumberCache.NUMBER_LIMIT);
   }
 
   /** So small that flushes, compactions and deletions all happen within seconds, for tests. */
@@ -43,40 +52,61 @@ public record StorageSettings(
         ReadSettings.tiny(),
         Duration.ofSeconds(4),
         Duration.ofSeconds(2),
-        Duration.ofDays(1));
+        Duration.ofDays(1),
+        NumberCache.NUMBER_LIMIT);
   }
 
   public StorageSettings withLsm(LsmSettings newLsm) {
     return new StorageSettings(
-        writeBufferBytes, spillBytes, newLsm, reads, flushAge, deletionDelay, quietPeriod);
+        writeBufferBytes,
+        spillBytes,
+        newLsm,
+        reads,
+        flushAge,
+        deletionDelay,
+        quietPeriod,
+        tableTexts);
   }
 
   public StorageSettings withWriteBufferBytes(long bytes) {
-    return new StorageSettings(bytes, spillBytes, lsm, reads, flushAge, deletionDelay, quietPeriod);
+    return new StorageSettings(
+        bytes, spillBytes, lsm, reads, flushAge, deletionDelay, quietPeriod, tableTexts);
   }
 
   public StorageSettings withSpillBytes(long bytes) {
     return new StorageSettings(
-        writeBufferBytes, bytes, lsm, reads, flushAge, deletionDelay, quietPeriod);
+        writeBufferBytes, bytes, lsm, reads, flushAge, deletionDelay, quietPeriod, tableTexts);
   }
 
   public StorageSettings withReads(ReadSettings newReads) {
     return new StorageSettings(
-        writeBufferBytes, spillBytes, lsm, newReads, flushAge, deletionDelay, quietPeriod);
+        writeBufferBytes,
+        spillBytes,
+        lsm,
+        newReads,
+        flushAge,
+        deletionDelay,
+        quietPeriod,
+        tableTexts);
   }
 
   public StorageSettings withFlushAge(Duration age) {
     return new StorageSettings(
-        writeBufferBytes, spillBytes, lsm, reads, age, deletionDelay, quietPeriod);
+        writeBufferBytes, spillBytes, lsm, reads, age, deletionDelay, quietPeriod, tableTexts);
   }
 
   public StorageSettings withDeletionDelay(Duration delay) {
     return new StorageSettings(
-        writeBufferBytes, spillBytes, lsm, reads, flushAge, delay, quietPeriod);
+        writeBufferBytes, spillBytes, lsm, reads, flushAge, delay, quietPeriod, tableTexts);
   }
 
   public StorageSettings withQuietPeriod(Duration period) {
     return new StorageSettings(
-        writeBufferBytes, spillBytes, lsm, reads, flushAge, deletionDelay, period);
+        writeBufferBytes, spillBytes, lsm, reads, flushAge, deletionDelay, period, tableTexts);
+  }
+
+  public StorageSettings withTableTexts(int count) {
+    return new StorageSettings(
+        writeBufferBytes, spillBytes, lsm, reads, flushAge, deletionDelay, quietPeriod, count);
   }
 }
