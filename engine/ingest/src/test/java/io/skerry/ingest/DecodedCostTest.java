@@ -100,7 +100,7 @@ class DecodedCostTest {
   @Test
   void aCollectorsBatchOfHistogramsIsTakenEvenByOneRegionOfASmallGateway() {
     var resource = ResourceMetrics.newBuilder();
-    addAttribute(resource, "process.command_args", "x".repeat(2000));
+    addAttribute(resource, "os.description", "x".repeat(1800));
     var histogram =
         resource.addScopeMetricsBuilder().addMetricsBuilder().setName("h").getHistogramBuilder();
     histogram.setAggregationTemporality(AggregationTemporality.AGGREGATION_TEMPORALITY_CUMULATIVE);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.format.Levels;
 import io.skerry.ingest.otlp.OtlpNaming;
 import io.skerry.ingest.otlp.OtlpSettings;
 import io.skerry.ingest.request.Parsed;
@@ -23,7 +24,8 @@ public record Point(String metric, Map<String, String> labels, long nanos, Objec
   public static final Partitioner PARTITIONER = new Partitioner(1, List.of());
 
   public static OtlpSettings otlp(OtlpNaming naming) {
-    return new OtlpSettings(naming, Duration.ofMinutes(5), "secret");
+    return new OtlpSettings(
+        naming, true, Duration.ofMinutes(5), "secret", Levels.OF_THIS_RELEASE.newest());
   }
 
   /** Decodes rows, checking all that the row format promises on the way. */

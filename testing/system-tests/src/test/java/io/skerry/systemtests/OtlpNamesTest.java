@@ -53,26 +53,56 @@ class OtlpNamesTest {
   }
 
   @Test
-  void anUpgradedClusterKeepsItsNamesAndCanSwitchOnceFinalized(@TempDir Path dir) throws Exception {
-    Programs.run("tar", "-xzf", "src/test/resources/clusters/0.8.0/saved.tar.gz", "-C", "" + dir);
-    try (LocalCluster started = LocalCluster.start(dir, "--small --auto-split off")) {
-      cluster = started;
-      assertThatThrownBy(() -> skerry("otlp", "--names", "exact")).hasMessageContaining("finalize");
+  void anUpgradedClusterKeepsItsNamesAndWarnsUntilANamingIsChosen(@TempDir Path dir)
+      throws Exception {
+    try (LocalCluster _ = startSaved("0.9.0-upgraded", dir)) {
       cluster.client().post("/admin/upgrade/finalize");
       assertThat(skerry("otlp")).contains("(prometheus)");
-      assertThat(skerry("otlp", "--names", "exact")).contains("(exact)");
+      assertThat(post("g1", counter("jobs.total"))).contains("'jobs.total' would share");
+      assertThat(skerry("otlp", "--names", "prometheus")).contains("(prometheus)");
+      assertThat(post("g1", withCommandLine(counter("jobs.total")))).isEqualTo("{}");
+      assertThat(seriesOf("jobs_bytes_total"))
+          .contains("process_command_line")
+          .doesNotContain("hunter2");
     }
+  }
+
+  private LocalCluster startSaved(String name, Path dir) throws Exception {
+    String saved = "src/test/resources/clusters/" + name + "/saved.tar.gz";
+    Programs.run("tar", "-xzf", saved, "-C", "" + dir);
+    cluster = LocalCluster.start(dir, "--small --auto-split off");
+    return cluster;
+  }
+
+  private String seriesOf(String metric) throws IOException {
+    return cluster
+        .client()
+        .get("/api/v1/series?start=0&match%5B%5D=" + metric)
+        .path("data")
+        .toString();
+  }
+
+  private static String withCommandLine(String request) {
+    String resource =
+        """
+        "resource":{"attributes":[{"key":"process.command_line","value":{"stringValue":"hunter2"}}]},
+        """;
+    return request.replace("\"scopeMetrics", resource + "\"scopeMetrics");
   }
 
   /** Through the gateway that is not told of the switch. */
   private void send(String metric) throws IOException, InterruptedException {
+    assertThat(post("g2", counter(metric))).isEqualTo("{}");
+  }
+
+  private String post(String gateway, String body) throws IOException, InterruptedException {
     try (HttpClient http = HttpClient.newHttpClient()) {
       HttpRequest request =
-          HttpRequest.newBuilder(cluster.node("g2").url().resolve("/v1/metrics"))
+          HttpRequest.newBuilder(cluster.node(gateway).url().resolve("/v1/metrics"))
               .header("Content-Type", "application/json")
-              .POST(HttpRequest.BodyPublishers.ofString(counter(metric)))
+              .POST(HttpRequest.BodyPublishers.ofString(body))
               .build();
-      assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).body()).isEqualTo("{}");
+      return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
     }
   }
 

@@ -52,9 +52,20 @@ public enum Feature {
   /** A gateway or storage node restarts while the store is away, and generations come in blocks. */
   START_WITHOUT_STORE(6),
 
-// Level 7 is that of 0.10.0.
+  // Level 7 is that of 0.10.0.
 
-;
+  /** OTLP's command lines get a digest under either naming, and the same in either encoding. */
+  ALL_COMMAND_LINES_DIGESTED(7),
+
+  /** Micrometer's deltas are dated by their values, so that its last does not replace a step. */
+  LAST_DELTAS_KEPT(7),
+
+  /** A hello has a hash of the cluster's id. 0.9.0 would take it for another cluster's. */
+  HIDDEN_CLUSTER_ID(7),
+
+  /** A frame, and an entry, may have its keys packed. 0.9.0 would read neither. */
+  PACKED_KEYS(7),
+  ;
 
   private final int level;
 

@@ -6,6 +6,9 @@ import io.skerry.api.read.Lookback;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.DigestKey;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
@@ -68,7 +71,7 @@ public final class WriteApi {
   private final LineClock lineClock = new GatewayClock();
   private final Semaphore notes = new Semaphore(NOTES_MAX);
   private final Loop loop;
-  private final String clusterId;
+  private final ClusterSpec cluster;
   private final Limiter limiter;
   private final Parsers parsers;
 
@@ -80,6 +83,7 @@ public final class WriteApi {
   private final NumberCache knownKeys;
 
   private final GatewayLink link;
+  private final FormatLevel formats;
   private final ClusterExpiry expiry;
   private final Outcomes outcomes;
   private final Metrics.Counter rejectedLines;
@@ -97,9 +101,10 @@ public final class WriteApi {
   public WriteApi(
       NodeContext context, GatewayNode gateway, Limiter limiter, long nominalBufferBytes) {
     loop = context.loop();
-    clusterId = context.cluster().id();
+    cluster = context.cluster();
     this.limiter = limiter;
     link = gateway.controlLink();
+    formats = context.formats();
     Handover handover = new Handover(gateway.settings().memoryBytes() / 4);
     mailbox = new Mailbox(context, gateway, limiter, handover);
     expiry = new ClusterExpiry(gateway.controlLink());
@@ -134,7 +139,11 @@ public final class WriteApi {
 
   private OtlpSettings otlpOf(ClusterSettings settings) {
     return new OtlpSettings(
-        OtlpNaming.of(settings), Lookback.shortestOf("target_info", settings), clusterId);
+        OtlpNaming.of(settings),
+        settings.has(OtlpNaming.SETTING),
+        Lookback.shortestOf("target_info", settings),
+        DigestKey.of(settings, cluster),
+        formats.level());
   }
 
   /** Whether live writes have lately been refused for want of their turn. For any thread. */
@@ -250,7 +259,12 @@ public final class WriteApi {
     OtlpEncoding encoding = new WriteParameters(exchange).otlpEncoding();
     Decoder decoder =
         (parser, parameters, body) ->
-            parser.otlp(body, parameters.isGzip(), encoding, parameters.labels(), otlp);
+            parser.otlp(
+                body,
+                parameters.isGzip(),
+                encoding,
+                parameters.labels(),
+                otlp.atLevel(formats.level()));
     write(exchange, decoder, new Style.Otlp(encoding));
   }
 

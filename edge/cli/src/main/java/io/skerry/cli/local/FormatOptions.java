@@ -4,6 +4,7 @@ import io.skerry.api.admin.ReplicaLabelRules;
 import io.skerry.api.read.Lookback;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.DigestKey;
 import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.cluster.Splits;
@@ -148,6 +149,7 @@ final class FormatOptions {
               old.version() == seen.version()
                   ? RetentionFlag.foundedWith(old, retention)
                       .with(OtlpNaming.SETTING, OtlpNaming.EXACT.toString())
+                      .with(DigestKey.SETTING, UUID.randomUUID().toString())
                       .with(
                           Splits.SETTING, old.get(Splits.SETTING).withSpread(Splits.ALL_PARTITIONS))
                   : old);

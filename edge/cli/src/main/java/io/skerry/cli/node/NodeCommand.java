@@ -12,6 +12,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Feature;
 import io.skerry.base.format.Levels;
 import io.skerry.cli.options.HostPort;
 import io.skerry.cli.options.S3Options;
@@ -177,11 +178,16 @@ public abstract class NodeCommand implements Callable<Integer> {
     }
     LowPriority.deferToWakers();
     NettyLoop loop = new NettyLoop(new SecureRandom().nextLong(), NodeProcess::crash);
+    var joined = new CompletableFuture<FormatLevel>();
     TcpNetwork network =
         new TcpNetwork(
             loop,
             peers.resolve(),
-            new TcpNetwork.Identity(cluster.id(), common.security.secret(), credentials),
+            new TcpNetwork.Identity(
+                cluster.id(),
+                () -> joined.join().has(Feature.HIDDEN_CLUSTER_ID),
+                common.security.secret(),
+                credentials),
             common.jvm.queueBudgetBytes(),
             metrics);
     // Both ports are taken before the node makes itself known, so a failed start disturbs no one.
@@ -197,6 +203,7 @@ public abstract class NodeCommand implements Callable<Integer> {
       formats = Registration.joinFormatLevel(incarnation, objects, loop);
       folder.recordStart(incarnation);
     }
+    joined.complete(formats);
     IdentityCheck check = new IdentityCheck(incarnation, loop, objects, Registration::yieldTo);
     var context =
         new NodeContext(

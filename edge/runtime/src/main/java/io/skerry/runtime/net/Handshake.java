@@ -8,7 +8,9 @@ import io.skerry.base.cluster.IdentityCheck.Verdict;
 import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.runtime.security.ClusterSecret;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.UUID;
 
 /**
  * One end's part in opening a connection. Each end sends a hello at once and a proof on seeing the
@@ -25,7 +27,11 @@ final class Handshake {
   private static final StoredFormat<Hello> FORMAT =
       StoredFormat.of("skerry-wire", WIRE_VERSION, Hello.class);
 
-  /** Who is at one end, and where it listens. */
+  /**
+   * Who is at one end, and where it listens. Anyone who connects gets it.
+   *
+   * @param clusterId or its hash, since the id can be the {@link io.skerry.base.cluster.DigestKey}
+   */
   public record Hello(String clusterId, Credentials credentials, byte[] challenge) {
     Incarnation sender() {
       return credentials.incarnation();
@@ -46,8 +52,13 @@ final class Handshake {
   Handshake(TcpNetwork.Identity self, Credentials credentials, boolean dialled) {
     this.secret = self.secret();
     this.clusterId = self.clusterId();
-    this.own = FORMAT.encode(new Hello(clusterId, credentials, secret.challenge()));
+    String named = self.hidesId().getAsBoolean() ? hashOf(clusterId) : clusterId;
+    this.own = FORMAT.encode(new Hello(named, credentials, secret.challenge()));
     this.dialled = dialled;
+  }
+
+  private static String hashOf(String clusterId) {
+    return UUID.nameUUIDFromBytes(clusterId.getBytes(StandardCharsets.UTF_8)).toString();
   }
 
   static Incarnation senderOf(byte[] hello) {
@@ -60,7 +71,7 @@ final class Handshake {
 
   Hello readHello(byte[] bytes) {
     Hello other = FORMAT.decode(bytes);
-    if (!other.clusterId().equals(clusterId)) {
+    if (!other.clusterId().equals(clusterId) && !other.clusterId().equals(hashOf(clusterId))) {
       throw new MalformedException("it belongs to another cluster");
     }
     theirs = Slice.of(bytes);

@@ -34,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,9 +59,16 @@ public final class TcpNetwork implements Network {
   /** Marks a {@link Peer}'s notice, which earlier releases ignore as of an unknown protocol. */
   static final byte NO_PROTOCOL = 0;
 
-  /** What this process shares with its peers. */
+  /**
+   * What this process shares with its peers.
+   *
+   * @param hidesId whether every node takes a hash of the cluster's id in a hello
+   */
   public record Identity(
-      String clusterId, ClusterSecret secret, Supplier<Credentials> credentials) {}
+      String clusterId,
+      BooleanSupplier hidesId,
+      ClusterSecret secret,
+      Supplier<Credentials> credentials) {}
 
   private record Endpoint<M>(Protocol<M> protocol, Receiver<M> receiver, PartialFrames intake) {}
 

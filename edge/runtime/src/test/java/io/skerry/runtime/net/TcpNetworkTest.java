@@ -22,6 +22,7 @@ import io.skerry.runtime.security.Credentials;
 import io.skerry.runtime.security.Tls;
 import io.skerry.runtime.security.Tokens;
 import io.skerry.runtime.store.DirectoryStore;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -91,7 +92,8 @@ class TcpNetworkTest {
           "n" + address.port(),
           store,
           address,
-          new TcpNetwork.Identity(cluster, secret, () -> new Credentials(Tokens.NONE, tls, 0)));
+          new TcpNetwork.Identity(
+              cluster, () -> true, secret, () -> new Credentials(Tokens.NONE, tls, 0)));
     }
 
     End(String id, ObjectStore objects) throws IOException {
@@ -99,7 +101,8 @@ class TcpNetworkTest {
           id,
           objects,
           free(),
-          new TcpNetwork.Identity("c", SECRET, () -> Credentials.withoutTls(Tokens.NONE)));
+          new TcpNetwork.Identity(
+              "c", () -> false, SECRET, () -> Credentials.withoutTls(Tokens.NONE)));
     }
 
     End(String id, ObjectStore objects, Address address, TcpNetwork.Identity identity)
@@ -340,6 +343,22 @@ class TcpNetworkTest {
       browser.getInputStream().readAllBytes();
     }
     assertThat(member.events).isEmpty();
+  }
+
+  @Test
+  void aHelloHidesTheClustersIdAndIsTakenByANodeThatStillTellsIt() throws Exception {
+    End hiding = new End(free(), "the-key-of-digests", SECRET, null);
+    try (Socket stranger = new Socket(hiding.address.host(), hiding.address.port())) {
+      var in = new DataInputStream(stranger.getInputStream());
+      assertThat(in.readNBytes(in.readInt()))
+          .asString(UTF_8)
+          .contains("skerry-wire")
+          .doesNotContain("the-key");
+    }
+    End later = new End(free());
+    End earlier = new End("l1", store);
+    earlier.send(later.address, HELLO);
+    assertThat(later.next()).isEqualTo(new Heard(earlier.address, HELLO));
   }
 
   @Test

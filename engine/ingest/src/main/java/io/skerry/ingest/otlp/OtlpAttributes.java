@@ -59,10 +59,13 @@ final class OtlpAttributes {
   private final Map<Slice, byte[]> names = new HashMap<>();
   private final List<Attribute> attributes = new ArrayList<>();
 
+  /** See {@link #ambiguousKey}. */
+  private String ambiguousKey = "";
+
   /** The prefix goes before the name of each label. */
   OtlpAttributes(byte[] text, String prefix, OtlpSettings settings, Effort effort) {
     naming = settings.naming();
-    commandLines = new CommandLines(settings.secret());
+    commandLines = new CommandLines(settings);
     this.effort = effort;
     this.text = text;
     this.prefix = prefix;
@@ -86,6 +89,16 @@ final class OtlpAttributes {
       }
     }
     return false;
+  }
+
+  boolean has(Slice key, Slice value) {
+    return attributes.stream()
+        .anyMatch(each -> each.key.equals(key) && each.label.value().equals(value));
+  }
+
+  /** One key of the request whose label a plainer key gets too, or an empty text. */
+  String ambiguousKey() {
+    return ambiguousKey;
   }
 
   /** Takes out the attribute with this key, and returns its value or else an empty text. */
@@ -156,10 +169,7 @@ final class OtlpAttributes {
       }
     }
     in.position = coded.offset();
-    Slice value =
-        naming == OtlpNaming.EXACT && CommandLines.isKey(key)
-            ? commandLines.digestOf(coded)
-            : readValue(coded.end());
+    Slice value = commandLines.hides(key) ? commandLines.digestOf(coded) : readValue(coded.end());
     in.position = end;
     if (attributes.size() == Limits.LABELS) {
       throw new Flaw(Output.TOO_MANY_LABELS);
@@ -201,6 +211,9 @@ final class OtlpAttributes {
       String label = naming.label(prefix + checkedString(key));
       if (label.isEmpty() || label.equals("__name__")) {
         throw new Flaw("a label cannot have the name '" + label + "'");
+      }
+      if (naming == OtlpNaming.PROMETHEUS && !OtlpNames.isPlainKey(string(key))) {
+        ambiguousKey = string(key);
       }
       if (names.size() == NAMES_KEPT) {
         names.clear();

@@ -1,8 +1,12 @@
 package io.skerry.ingest.otlp;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Names OpenTelemetry's metrics and attributes as Prometheus does by default, but for letters
@@ -52,7 +56,29 @@ final class OtlpNames {
           "s", "second", "m", "minute", "h", "hour", "d", "day", "w", "week", "mo", "month", "y",
           "year");
 
+  /** The words that a translation or a distribution adds to a name, or takes out of it. */
+  private static final Set<String> ADDED_WORDS =
+      Stream.of(
+              UNITS.values(),
+              List.of("per", "total", "ratio", "delta", "count", "sum", "bucket", "info"))
+          .flatMap(Collection::stream)
+          .collect(Collectors.toUnmodifiableSet());
+
   private OtlpNames() {}
+
+  /** No two names that are plain become one. */
+  static boolean isPlainMetric(String name, String unit) {
+    List<String> words = words(name);
+    String main = unitWord(unit.split("/", 2)[0], UNITS);
+    return String.join(".", words).equals(name)
+        && words.stream().noneMatch(ADDED_WORDS::contains)
+        && ADDED_WORDS.contains(main);
+  }
+
+  /** The same for attributes' keys. */
+  static boolean isPlainKey(String key) {
+    return label(key).replace('_', '.').equals(key);
+  }
 
   /** The counter {@code http.sent} in {@code By} is {@code http_sent_bytes_total}. */
   static String metric(String name, String unit, Kind kind) {

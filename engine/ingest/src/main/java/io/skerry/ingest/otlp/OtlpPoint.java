@@ -4,6 +4,8 @@ import static io.skerry.ingest.body.Protobuf.FIXED_64;
 import static io.skerry.ingest.body.Protobuf.SIZED;
 import static io.skerry.ingest.body.Protobuf.VARINT;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.opentelemetry.proto.metrics.v1.DataPointFlags;
 import io.opentelemetry.proto.metrics.v1.HistogramDataPoint;
 import io.opentelemetry.proto.metrics.v1.NumberDataPoint;
@@ -64,6 +66,8 @@ final class OtlpPoint {
   private static final int QUANTILE_VALUE =
       SummaryDataPoint.ValueAtQuantile.VALUE_FIELD_NUMBER << 3 | FIXED_64;
 
+  private static final long NANOS_PER_MILLI = 1_000_000;
+
   private final byte[] text;
   private final Protobuf in = new Protobuf();
   private int attributesFrom;
@@ -94,6 +98,18 @@ final class OtlpPoint {
   /** The fields from its first attribute to its last. Equal bytes mean equal attributes. */
   Slice attributes() {
     return new Slice(text, attributesFrom, attributesTo - attributesFrom);
+  }
+
+  /**
+   * Moves it on within its millisecond, by a hash of its numbers. A resend then replaces it, and a
+   * delta with other numbers for the same time is kept beside it. No release may change the hash.
+   */
+  void dateByValue() {
+    HashStream64 hash = Hashing.xxh3_64().hashStream().putLong(value).putLong(count);
+    hash.putLongs(amounts.values, 0, amounts.count);
+    if (!stale && nanos % NANOS_PER_MILLI == 0 && nanos < Long.MAX_VALUE - NANOS_PER_MILLI) {
+      nanos += Math.floorMod(hash.getAsLong(), NANOS_PER_MILLI);
+    }
   }
 
   void readNumber(int start, int end) {

@@ -28,10 +28,17 @@ import java.util.stream.Stream;
  * @param onSeries the other labels of its series
  * @param onInfo the other labels of its {@code target_info}, or none if it gets no such series
  * @param isOneProcess whether it says enough that no other process has the same
+ * @param repeatsLastStep whether it is Micrometer's, which on closing sends the deltas of the
+ *     unfinished step with the times of the step before
  */
-record OtlpResource(LabelSet service, LabelSet onSeries, LabelSet onInfo, boolean isOneProcess) {
+record OtlpResource(
+    LabelSet service,
+    LabelSet onSeries,
+    LabelSet onInfo,
+    boolean isOneProcess,
+    boolean repeatsLastStep) {
   static final OtlpResource NONE =
-      new OtlpResource(LabelSet.NONE, LabelSet.NONE, LabelSet.NONE, false);
+      new OtlpResource(LabelSet.NONE, LabelSet.NONE, LabelSet.NONE, false, false);
 
   private static final String HASH_LABEL = "otel_resource";
 
@@ -58,6 +65,8 @@ record OtlpResource(LabelSet service, LabelSet onSeries, LabelSet onInfo, boolea
   private static final Slice INSTANCE = key("service.instance.id");
   private static final Slice FUNCTION_INSTANCE = key("faas.instance");
   private static final Slice PID = key("process.pid");
+  private static final Slice SDK = key("telemetry.sdk.name");
+  private static final Slice MICROMETER = key("io.micrometer");
 
   /**
    * Takes a resource's attributes that have been read.
@@ -76,13 +85,14 @@ record OtlpResource(LabelSet service, LabelSet onSeries, LabelSet onInfo, boolea
         !instance.isEmpty()
             || attributes.has(FUNCTION_INSTANCE)
             || (attributes.has(PID) && PLACES.stream().anyMatch(attributes::has));
+    boolean repeatsLastStep = attributes.has(SDK, MICROMETER);
     LabelSet all = attributes.labels();
     Predicate<Label> describes =
         label -> isDescribing(label.name()) && !routing.test(new String(label.name(), UTF_8));
     LabelSet description = naming == OtlpNaming.EXACT ? all.only(describes) : LabelSet.NONE;
     if (description.size() == 0) {
       return new OtlpResource(
-          service, all, service.size() == 0 ? LabelSet.NONE : all, isOneProcess);
+          service, all, service.size() == 0 ? LabelSet.NONE : all, isOneProcess, repeatsLastStep);
     }
     Slice text = description.key();
     long hash = Partitioner.hash(text.array(), text.offset(), text.length());
@@ -90,7 +100,7 @@ record OtlpResource(LabelSet service, LabelSet onSeries, LabelSet onInfo, boolea
         LabelSet.of(HASH_LABEL, HexFormat.of().toHexDigits(hash))
             .over(all.only(describes.negate()));
     LabelSet shown = description.only(label -> !CommandLines.isKey(Slice.of(label.name())));
-    return new OtlpResource(service, onSeries, onSeries.over(shown), isOneProcess);
+    return new OtlpResource(service, onSeries, onSeries.over(shown), isOneProcess, repeatsLastStep);
   }
 
   private static boolean isDescribing(byte[] name) {

@@ -6,6 +6,7 @@ import io.skerry.ingest.output.Output;
 import io.skerry.ingest.output.PointWriter;
 import io.skerry.ingest.output.PointWriter.Flaw;
 import io.skerry.ingest.request.Limits;
+import io.skerry.rows.Partitioner;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Values;
 import java.util.Arrays;
@@ -39,6 +40,12 @@ final class OtlpSeries {
   private final BucketKeys quantiles = new BucketKeys("quantile");
   private final ByteWriter sent = new ByteWriter();
   private int scopeNumber;
+
+  /** Which metric had each series first. */
+  private final OtlpNamesakes owners = new OtlpNamesakes();
+
+  private OtlpNamesakes.@Nullable Claim claim;
+  private boolean datesByValue;
 
   /** The current point's attributes, and its labels once they have been needed. */
   private Slice pointAttributes = Slice.EMPTY;
@@ -83,6 +90,17 @@ final class OtlpSeries {
       throw new Flaw(Output.TOO_MANY_LABELS);
     }
     scopeNumber++;
+  }
+
+  /**
+   * Takes what holds for the points that follow.
+   *
+   * @param translated its names, if another metric's can be the same
+   * @param byValue whether they need {@link OtlpPoint#dateByValue}
+   */
+  void beginMetric(OtlpNamesakes.@Nullable Claim translated, boolean byValue) {
+    claim = translated;
+    datesByValue = byValue;
   }
 
   void addNumber(Names names, OtlpPoint point) throws Flaw {
@@ -192,7 +210,23 @@ final class OtlpSeries {
     pointAttributes = point.attributes();
     attributeTag = tag;
     pointLabels = null;
-    return pointGroup();
+    if (datesByValue) {
+      point.dateByValue();
+    }
+    int group = pointGroup();
+    if (claim != null && !point.stale) {
+      checkOwner(claim, rows.key(group));
+    }
+    return group;
+  }
+
+  private void checkOwner(OtlpNamesakes.Claim names, Slice key) throws Flaw {
+    points.effort().spell(key.length());
+    owners.beginScope(Partitioner.hash(key.array(), key.offset(), key.length()));
+    String taken = owners.take(names);
+    if (taken != null) {
+      throw new Flaw("an earlier metric with these labels also becomes " + taken + "; rename one");
+    }
   }
 
   private void flushIfFull() {

@@ -13,6 +13,7 @@ import io.opentelemetry.proto.metrics.v1.ScopeMetrics;
 import io.opentelemetry.proto.metrics.v1.Sum;
 import io.opentelemetry.proto.resource.v1.Resource;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.format.Feature;
 import io.skerry.ingest.body.Input;
 import io.skerry.ingest.body.Protobuf;
 import io.skerry.ingest.otlp.OtlpNames.Kind;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,11 +71,17 @@ final class OtlpWalk {
       "the deltas of two processes would replace each other, as nothing tells them apart; give each"
           + " process its own service.instance.id, as in OTEL_RESOURCE_ATTRIBUTES";
 
+  private static final String UNCHOSEN_NAMING =
+      "this cluster translates names as Prometheus does, so '%s' would share its series with"
+          + " another spelling. Its operator ends this warning by choosing a naming with 'skerry"
+          + " otlp --names'";
+
   private static final int NAMES_KEPT = 10_000;
   private static final int NAME_SHOWN_BYTES = 100;
 
   private final Input input;
   private final PointWriter points;
+  private final OtlpSettings settings;
   private final OtlpNaming naming;
   private final Protobuf in = new Protobuf();
   private final OtlpAttributes attributes;
@@ -88,10 +96,14 @@ final class OtlpWalk {
   private long resourceHash;
   private String warning = "";
 
+  /** A metric whose translated name a plainer one gets too. */
+  private String ambiguousMetric = "";
+
   /** Why no point of the current resource and scope can be stored, if that is so. */
   private @Nullable String refusal;
 
   OtlpWalk(Input input, PointWriter points, OtlpRows rows, OtlpSettings settings) {
+    this.settings = settings;
     naming = settings.naming();
     this.input = input;
     this.points = points;
@@ -116,7 +128,16 @@ final class OtlpWalk {
       readResource(in.readEnd(input.end()));
     }
     rows.finish(points);
-    return warning;
+    return warning.isEmpty() && !settings.isChosen() ? ambiguity() : warning;
+  }
+
+  /** No gateway knows what other requests had, so it tells of what could meet another name. */
+  private String ambiguity() {
+    return Stream.of(ambiguousMetric, attributes.ambiguousKey(), scopeAttributes.ambiguousKey())
+        .filter(name -> !name.isEmpty())
+        .findFirst()
+        .map(UNCHOSEN_NAMING::formatted)
+        .orElse("");
   }
 
   private void readResource(int end) {
@@ -194,6 +215,11 @@ final class OtlpWalk {
       rows.beginMetric(kind == Kind.DELTA);
       NamedMetric named = namesOf(new SentMetric(name, unit, kind, type));
       metric = named.names;
+      series.beginMetric(
+          naming == OtlpNaming.PROMETHEUS ? named.claim : null,
+          kind == Kind.DELTA
+              && resource.repeatsLastStep()
+              && settings.has(Feature.LAST_DELTAS_KEPT));
       if (has(POINTS, end)) {
         checkNamesakes(name, named.claim);
       }
@@ -288,6 +314,11 @@ final class OtlpWalk {
       }
       if (names.size() == NAMES_KEPT) {
         names.clear();
+      }
+      String name = OtlpAttributes.string(sent.name);
+      if (naming == OtlpNaming.PROMETHEUS
+          && !OtlpNames.isPlainMetric(name, OtlpAttributes.string(sent.unit))) {
+        ambiguousMetric = name;
       }
       known = new NamedMetric(made, claimOf(sent, made));
       names.put(sent, known);

@@ -5,20 +5,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.opentelemetry.proto.collector.metrics.v1.ExportMetricsServiceRequest;
+import io.opentelemetry.proto.metrics.v1.ResourceMetrics;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.format.Feature;
 import io.skerry.ingest.Point;
 import io.skerry.ingest.WriteParser;
 import io.skerry.ingest.request.Parsed;
 import io.skerry.ingest.request.RequestLabels;
 import io.skerry.rows.Partitioner;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** OTLP in a cluster that keeps names as they are sent. */
@@ -71,15 +75,18 @@ class ExactNamesTest {
         .allMatch(point -> point.labels().containsKey("process.pid"));
   }
 
-  @Test
-  void aCommandLineOfAnyLengthIsStoredNowhereAndCannotBeGuessed() {
+  @ParameterizedTest
+  @EnumSource
+  void aCommandLineOfAnyLengthIsStoredNowhereAndCannotBeGuessed(OtlpNaming naming) {
+    settings = Point.otlp(naming);
     Map<String, String> line = Map.of("process.command_line", "x".repeat(100_000) + " hunter2");
     String copied = GAUGE.replace("'asInt'", "'attributes':[" + attributes(line) + "],'asInt'");
     Parsed parsed = parse(line, metric("g", copied));
     assertThat(parsed.causes()).isEmpty();
     assertThat(parsed.rows().bodies()).asString(ISO_8859_1).doesNotContain("hunter2", "xxx");
 
-    settings = new OtlpSettings(OtlpNaming.EXACT, Duration.ofMinutes(5), "another secret");
+    settings =
+        new OtlpSettings(naming, true, settings.lookback(), "another secret", settings.level());
     assertThat(Point.all(parse(line, metric("g", copied))).getFirst().labels().values())
         .doesNotContainAnyElementsOf(Point.all(parsed).getFirst().labels().values());
   }
@@ -90,6 +97,82 @@ class ExactNamesTest {
     String gauge = GAUGE.replace("'asInt':1", "'asDouble':" + zero);
     assertThat(Point.all(parse(Map.of(), metric("g", gauge))))
         .containsExactly(new Point("g", Map.of(), 1, -0.0));
+  }
+
+  /** The digest is also the one that 0.9.0 gave the protobuf. */
+  @Test
+  void commandArgumentsHaveOneDigestInBothEncodings() {
+    String json =
+        """
+        {'resourceMetrics':[{'resource':{'attributes':[{'key':'process.command_args','value':
+        {'arrayValue':{'values':[{'stringValue':'node'},{'stringValue':''},{'intValue':7}]}}}]},
+        'scopeMetrics':[{'metrics':[%s]}]}]}
+        """;
+    byte[] text = json.formatted(metric("g", GAUGE)).replace('\'', '"').getBytes(UTF_8);
+    var resource = ResourceMetrics.newBuilder();
+    var attribute = resource.getResourceBuilder().addAttributesBuilder();
+    var array = attribute.setKey("process.command_args").getValueBuilder().getArrayValueBuilder();
+    array.addValuesBuilder().setStringValue("node");
+    array.addValuesBuilder().setStringValue("");
+    array.addValuesBuilder().setIntValue(7);
+    var metric = resource.addScopeMetricsBuilder().addMetricsBuilder().setName("g");
+    metric.getGaugeBuilder().addDataPointsBuilder().setTimeUnixNano(1).setAsInt(1);
+    byte[] coded =
+        ExportMetricsServiceRequest.newBuilder().addResourceMetrics(resource).build().toByteArray();
+
+    List<Point> expected = Point.all(parse(text, OtlpEncoding.JSON));
+    assertThat(Point.all(parse(coded, OtlpEncoding.PROTOBUF))).isEqualTo(expected);
+    settings = settings.atLevel(Feature.ALL_COMMAND_LINES_DIGESTED.level() - 1);
+    assertThat(Point.all(parse(coded, OtlpEncoding.PROTOBUF))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'asInt':%d", "'count':%d,'sum':0"})
+  void micrometersLastDeltaIsKeptBesideItsStepAndAResendIsNot(String numbers) {
+    var resource = Map.of("service.instance.id", "i", "telemetry.sdk.name", "io.micrometer");
+    String data =
+        "'%s':{'aggregationTemporality':1,'dataPoints':[{'timeUnixNano':60000000000,%s}]}"
+            .formatted(numbers.contains("sum") ? "histogram" : "sum", numbers);
+    List<Long> times =
+        Stream.of(600, 7, 600)
+            .map(
+                amount -> parse(resource, metric("orders", data.formatted(amount))).rows().nanos(0))
+            .toList();
+    assertThat(times.getFirst()).isEqualTo(times.getLast()).isNotEqualTo(times.get(1));
+    assertThat(times).allMatch(nanos -> nanos / 1_000_000 == 60_000);
+    assertThat(parse(PROCESS, metric("orders", data.formatted(7))).rows().nanos(0))
+        .isEqualTo(60_000_000_000L);
+  }
+
+  /** Each request is parsed by itself, as by different gateways. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void untilANamingIsChosenNoTwoSpellingsShareASeriesUntold(int seed) {
+    settings =
+        new OtlpSettings(OtlpNaming.PROMETHEUS, false, settings.lookback(), "k", settings.level());
+    var random = new Random(seed);
+    Map<String, String> owners = new HashMap<>();
+    for (int request = 0; request < 6000; request++) {
+      String name = pick(random, "jobs", "jobs", "1", "_1");
+      for (int more = random.nextInt(3); more > 0; more--) {
+        name +=
+            pick(random, ".", ".", "_", "..")
+                + pick(random, "a", "b", "total", "count", "seconds", "delta");
+      }
+      String key = pick(random, "a.b", "a.b", "a_b", "1", "key.1", "a-b");
+      String data =
+          pick(random, GAUGE, COUNTER, DELTA, HISTOGRAM)
+              + pick(random, "", ",'unit':'s'", ",'unit':'a'");
+      Parsed parsed = parse(Map.of("service.instance.id", "i", key, "1"), metric(name, data));
+      String sent = name + " " + key;
+      for (Point point : parsed.warning().isEmpty() ? Point.all(parsed) : List.<Point>of()) {
+        String series = point.metric() + new TreeMap<>(point.labels());
+        if (!point.metric().equals("target_info")) {
+          assertThat(owners.computeIfAbsent(series, _ -> sent)).as(series).isEqualTo(sent);
+        }
+      }
+    }
+    assertThat(owners).hasSizeGreaterThan(50);
   }
 
   @Test
@@ -164,7 +247,10 @@ class ExactNamesTest {
     String body =
         "{'resourceMetrics':[{'resource':{'attributes':[%s]},'scopeMetrics':[{'metrics':[%s]}]}]}"
             .formatted(attributes(resource), metrics);
-    Slice bytes = Slice.of(body.replace('\'', '"').getBytes(UTF_8));
-    return parser.otlp(bytes, false, OtlpEncoding.JSON, RequestLabels.NONE, settings);
+    return parse(body.replace('\'', '"').getBytes(UTF_8), OtlpEncoding.JSON);
+  }
+
+  private Parsed parse(byte[] body, OtlpEncoding encoding) {
+    return parser.otlp(Slice.of(body), false, encoding, RequestLabels.NONE, settings);
   }
 }

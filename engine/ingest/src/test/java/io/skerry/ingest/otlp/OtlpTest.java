@@ -355,11 +355,11 @@ class OtlpTest {
           """
           'timeUnixNano':1,'asInt':2                  | 1
           'timeUnixNano':1,'asDouble':1.5             | 1
-          'timeUnixNano':1,'asDouble':1               | 0
+          'timeUnixNano':1,'asDouble':1               | 1
           'timeUnixNano':1,'flags':1                  | 0
-          'timeUnixNano':2,'asInt':2                  | 0
+          'timeUnixNano':2,'asInt':2                  | 1
           """)
-  void aPointThatALaterOneOfAnotherNameReplacesIsReported(String first, int rejected) {
+  void aPointInTheSeriesOfAnEarlierMetricIsLeftOut(String first, int rejected) {
     String between =
         IntStream.range(0, 100)
             .mapToObj(n -> gauge("other" + n, "{'timeUnixNano':" + (1 + n / 90) + ",'asInt':7}"))
@@ -373,7 +373,9 @@ class OtlpTest {
                 between,
                 gauge("req_open", "{'timeUnixNano':1,'asInt':1}")));
     assertThat(parsed.rejected()).isEqualTo(rejected);
-    assertThat(Point.all(parsed).getLast()).isEqualTo(new Point("req_open", Map.of(), 1, 1L));
+    assertThat(Point.all(parsed))
+        .filteredOn(point -> point.metric().equals("req_open"))
+        .hasSize(2 - rejected);
   }
 
   @ParameterizedTest
@@ -411,7 +413,7 @@ class OtlpTest {
             .mapToObj(n -> counter("other" + n, 1) + ",")
             .collect(Collectors.joining());
     Parsed parsed = parse("", counter("jobs", 1) + "," + others + counter("jobs.total", 2));
-    assertThat(parsed.rejected()).isZero();
+    assertThat(parsed.rejected()).isOne();
     assertThat(parsed.warning()).contains("jobs.total", "jobs_total");
     for (OtlpEncoding encoding : OtlpEncoding.values()) {
       assertThat(encoding.success(0, parsed.warning())).asString(UTF_8).contains(parsed.warning());
