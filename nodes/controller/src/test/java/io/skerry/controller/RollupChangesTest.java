@@ -77,6 +77,22 @@ class RollupChangesTest {
   }
 
   @Test
+  void aRestoreClosesTheTimesThatItMayGiveBuckets() {
+    var change =
+        new RetentionChange(
+            Optional.empty(),
+            Optional.of(3 * DAY),
+            false,
+            Optional.of(DAY),
+            false,
+            forTwoYears(60));
+    cluster.call(new AdminRequest.ChangeRetention(change, true, false));
+    assertThat(cluster.gateway.settings().get(FormerRollups.SETTING).closed()).isEmpty();
+    cluster.call(new AdminRequest.HoldRollups(7, AdminRequest.HoldRollups.Step.BEGIN));
+    assertThat(cluster.gateway.settings().get(FormerRollups.SETTING).closed()).hasSize(1);
+  }
+
+  @Test
   void aPeriodThatOutlastsTheRollupsMustSaySo() {
     set("m", 3, forTwoYears(60));
     assertRefused(rule("m", 730, Optional.empty()), "--rollup");

@@ -3,15 +3,21 @@ package io.skerry.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.format.Levels;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.ManifestKey;
+import io.skerry.series.Matcher;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Selector;
+import io.skerry.series.retention.Unmasker;
+import io.skerry.series.retention.UnnotedDoubts;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.Restore;
@@ -159,6 +165,53 @@ class OtherClustersErasuresTest {
     assertThat(AuditLog.load(restored, 0))
         .extracting(AuditLine::id)
         .containsExactly(1_100L, 1_300L);
+  }
+
+  @Test
+  void aCopyOfTheStoreLacksTheDeletesThatItsClusterMadeSince() throws IOException {
+    AuditLog.store(original, new AuditLog.Page(List.of(lineOf(original, 700, 700, 0))));
+    finishElsewhere(700);
+    SimStore wentOn = emptyStore();
+    for (String key : original.list("")) {
+      wentOn.put(key, Slice.of(original.get(key).orElseThrow()));
+    }
+    AuditLog.store(wentOn, new AuditLog.Page(List.of(lineOf(wentOn, 1_200, 1_200, 2))));
+    var restore =
+        new Restore(new Copier(original, restored, Workforce.SERIAL), OptionalLong.empty(), false);
+    restore.erasures().learnFrom(wentOn);
+    assertThat(restore.erasures().plainDeletes()).extracting(AuditLine::id).containsExactly(1_200L);
+    restore.erasures().keepPlainDeletes();
+    assertThat(markersAfterRunning(restore)).containsExactly(2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void anInfluxDbErasureIsInDoubtIfItMayBeFromBeforeDoubtsWereNoted(int level) throws IOException {
+    original.deleteAll(original.list("formats/levels/"));
+    new LevelStore(original).format(new Levels(level, level));
+    Restore restore = backUp();
+    var sure =
+        Selector.of(
+            List.of(
+                Matcher.equal("db", "grid"),
+                Matcher.equal("rp", ""),
+                new Matcher(Matcher.Type.REGEX, "__name__", "meter_[^_]+")));
+    var delete =
+        new Deletes.Delete(
+            1_200, 0, 1_200, new Deletion(List.of(sure), 0, 9), Deletes.Reach.EVERYWHERE);
+    AuditLine line = AuditLine.ofDelete(delete, "", "salt");
+    AuditLog.store(original, new AuditLog.Page(List.of(line, AuditLine.ofPurge(1_200, 1_200, ""))));
+    restore.erasures().learnFrom(original);
+    assertThat(restore.erasures().withDoubts()).hasSize(level < 6 ? 1 : 0);
+
+    var doubts = new Unmasker(List.of(UnnotedDoubts.addTo(line).onlyDoubts()));
+    doubts.offer("db", "grid");
+    assertThat(doubts.deletes().getFirst().deletion().selectors())
+        .map(Selector::toString)
+        .containsExactly(
+            "{__name__=~\"meter_[^_]+\",db=\"grid\",rp!=\"\"}",
+            "{db=\"grid\",__name__=~\"meter_.*_.*\"}",
+            "{db=\"grid\",__name__=~\"meter_.+::.+\"}");
   }
 
   /** The original has finished a delete that did not reach its region, and has not purged it. */

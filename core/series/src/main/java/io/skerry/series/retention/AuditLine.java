@@ -165,6 +165,10 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
     return deleted.filter(each -> !each.doubtful.isEmpty()).isPresent();
   }
 
+  AuditLine doubting(List<MaskedSelector> doubts) {
+    return map(old -> old.selecting(old.selectors, doubts));
+  }
+
   /** A delete of nothing but what this one left in doubt. */
   public AuditLine onlyDoubts() {
     return map(old -> old.selecting(old.doubtful, List.of()));

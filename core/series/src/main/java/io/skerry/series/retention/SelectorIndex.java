@@ -2,12 +2,14 @@ package io.skerry.series.retention;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.series.ByteKeyTable;
 import io.skerry.series.Condition;
 import io.skerry.series.LabelKeys;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -18,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,11 +28,15 @@ import org.slf4j.LoggerFactory;
  * Finds which of many selectors match a series, without trying each. A selector is filed under its
  * <i>anchor</i>, the condition that it shares with the fewest others, and the rest of it is tried
  * only on series that pass the anchor, which is never on the replica. Selectors go by their
- * positions in the list. Thread-safe.
+ * positions in the list.
+ *
+ * <p>Selectors that are confined to one {@code db} are filed apart, since a tenant's must cost the
+ * series of others nothing. Thread-safe.
  */
 public final class SelectorIndex {
   private static final Logger LOG = LoggerFactory.getLogger(SelectorIndex.class);
-  private static final int METRICS_REMEMBERED_MAX = 4096;
+  private static final String DB = "db";
+  private static final byte[] DB_BYTES = DB.getBytes(UTF_8);
 
   /** The anchor of a selector with no conditions. */
   private static final Condition ALWAYS =
@@ -49,9 +54,11 @@ public final class SelectorIndex {
 
   private final boolean namesMetrics;
   private final boolean namesReplicas;
-  private final LabelFilter[] labels;
-  private final @Nullable LabelFilter metrics;
-  private final Map<String, int[]> byMetric = new ConcurrentHashMap<>();
+  private final Anchors unconfined;
+  private final ByteKeyTable dbs;
+
+  /** By the number of the db. */
+  private final Anchors[] confined;
 
   /**
    * Builds the index.
@@ -86,7 +93,7 @@ public final class SelectorIndex {
             .thenComparing(condition -> sharers.getOrDefault(condition, 0))
             .thenComparing(condition -> condition.label().equals(Labels.METRIC_NAME))
             .thenComparing(Condition::type);
-    Map<String, Map<Integer, Condition>> byLabel = new TreeMap<>();
+    Map<String, List<Integer>> byDb = new TreeMap<>();
     for (int number = 0; number < anchors.length; number++) {
       Condition anchor =
           selectors.get(number).conditions().stream()
@@ -94,12 +101,39 @@ public final class SelectorIndex {
               .min(narrowestFirst)
               .orElse(ALWAYS);
       anchors[number] = anchor;
+      List<String> asked = dbsOf(selectors.get(number));
+      // One that asks for two dbs matches nothing, and must cost neither of them anything.
+      if (asked.size() <= 1) {
+        byDb.computeIfAbsent(String.join("", asked), _ -> new ArrayList<>()).add(number);
+      }
+    }
+    unconfined = file(Objects.requireNonNullElse(byDb.remove(""), List.of()), rememberedMax);
+    dbs = new ByteKeyTable();
+    confined = new Anchors[byDb.size()];
+    byDb.forEach(
+        (db, numbers) -> {
+          byte[] name = db.getBytes(UTF_8);
+          confined[dbs.intern(name, 0, name.length)] = file(numbers, rememberedMax);
+        });
+  }
+
+  private static List<String> dbsOf(Selector selector) {
+    return selector.conditions().stream()
+        .filter(each -> each.type() == Matcher.Type.EQUAL && each.label().equals(DB))
+        .filter(each -> !each.onReplica())
+        .map(Condition::value)
+        .distinct()
+        .toList();
+  }
+
+  private Anchors file(List<Integer> numbers, int rememberedMax) {
+    Map<String, Map<Integer, Condition>> byLabel = new TreeMap<>();
+    for (int number : numbers) {
+      Condition anchor = anchors[number];
       byLabel.computeIfAbsent(anchor.label(), _ -> new LinkedHashMap<>()).put(number, anchor);
     }
     Map<Integer, Condition> onMetric = byLabel.remove(Labels.METRIC_NAME);
-    metrics =
-        onMetric == null ? null : new LabelFilter(Labels.METRIC_NAME, onMetric, 1, this::matcherOf);
-    labels =
+    return new Anchors(
         byLabel.entrySet().stream()
             .map(
                 label ->
@@ -108,7 +142,10 @@ public final class SelectorIndex {
                         label.getValue(),
                         shareOf(rememberedMax, label.getValue().size()),
                         this::matcherOf))
-            .toArray(LabelFilter[]::new);
+            .toArray(LabelFilter[]::new),
+        onMetric == null
+            ? null
+            : new LabelFilter(Labels.METRIC_NAME, onMetric, 1, this::matcherOf));
   }
 
   private SelectorIndex(SelectorIndex all, BitSet numbers) {
@@ -119,12 +156,9 @@ public final class SelectorIndex {
     namingMetrics = all.namingMetrics;
     namesMetrics = namingMetrics.intersects(numbers);
     namesReplicas = all.namesReplicas;
-    metrics = all.metrics == null ? null : all.metrics.only(numbers);
-    labels =
-        Arrays.stream(all.labels)
-            .map(label -> label.only(numbers))
-            .filter(Objects::nonNull)
-            .toArray(LabelFilter[]::new);
+    unconfined = all.unconfined.only(numbers);
+    dbs = all.dbs;
+    confined = Arrays.stream(all.confined).map(each -> each.only(numbers)).toArray(Anchors[]::new);
   }
 
   /**
@@ -137,7 +171,8 @@ public final class SelectorIndex {
 
   /** Whether a selector singles out metrics, and not keys. */
   public boolean isAnchoredOnMetric(int number) {
-    return anchors[number].label().equals(Labels.METRIC_NAME);
+    return anchors[number].label().equals(Labels.METRIC_NAME)
+        && dbsOf(selectors.get(number)).stream().allMatch(String::isEmpty);
   }
 
   private int shareOf(int total, int conditions) {
@@ -171,30 +206,35 @@ public final class SelectorIndex {
 
   /** The most look-ups and tests that a key takes before any anchor has accepted it. */
   public int stepsPerKey() {
-    return Arrays.stream(labels).mapToInt(label -> 1 + label.tests()).sum();
+    return unconfined.stepsPerKey()
+        + Arrays.stream(confined).mapToInt(Anchors::stepsPerKey).max().orElse(0);
   }
 
   /** A few selections that have between them every series that a selector matches, and more. */
   public List<Selection> covering() {
-    List<Selection> each =
-        Stream.concat(Arrays.stream(labels), Stream.ofNullable(metrics))
-            .map(LabelFilter::covering)
-            .toList();
+    List<Selection> each = new ArrayList<>(unconfined.covering());
+    for (int db = 0; db < confined.length; db++) {
+      List<Matcher> inDb = List.of(Matcher.equal(DB, dbs.text(db)));
+      confined[db].covering().forEach(selection -> each.add(selection.and(inDb)));
+    }
     return each.contains(Selection.of()) ? List.of(Selection.of()) : each;
   }
 
   /** No selector matches a series unless this or {@link #singlesOutMetric} holds. */
   public boolean singlesOutKey(byte[] key, int offset, int length) {
-    return anchoredByKey(key, offset, length).length > 0;
+    Anchors ofDb = ofDbOf(key, offset, length);
+    return ofDb.areOnMetrics()
+        || ofDb.passedByKey(key, offset, length).length > 0
+        || unconfined.passedByKey(key, offset, length).length > 0;
   }
 
   public boolean singlesOutMetric(String metric) {
-    return anchoredByMetric(metric).length > 0;
+    return unconfined.passedByMetric(metric).length > 0;
   }
 
   /** Whether any selector can match a series whose key is not singled out. */
   public boolean singlesOutMetrics() {
-    return metrics != null;
+    return unconfined.areOnMetrics();
   }
 
   /** Whether two series with one key can match different selectors. */
@@ -211,7 +251,8 @@ public final class SelectorIndex {
   public int[] matching(SeriesKey key) {
     int[] anchored =
         LabelFilter.join(
-            anchoredByKey(key.bytes(), key.offset(), key.length()), anchoredByMetric(key.metric()));
+            unconfined.passedBy(key),
+            ofDbOf(key.bytes(), key.offset(), key.length()).passedBy(key));
     if (anchored.length == 0) {
       return anchored;
     }
@@ -225,31 +266,13 @@ public final class SelectorIndex {
     return count == matching.length ? matching : Arrays.copyOf(matching, count);
   }
 
-  private int[] anchoredByKey(byte[] key, int offset, int length) {
-    int[] numbers = LabelFilter.NONE;
-    for (LabelFilter label : labels) {
-      long span = LabelKeys.find(key, offset, length, label.nameBytes);
-      numbers =
-          LabelFilter.join(
-              numbers, label.accepting(key, LabelKeys.start(span), LabelKeys.end(span)));
+  private Anchors ofDbOf(byte[] key, int offset, int length) {
+    if (confined.length == 0) {
+      return Anchors.NONE;
     }
-    return numbers;
-  }
-
-  private int[] anchoredByMetric(String metric) {
-    if (metrics == null) {
-      return LabelFilter.NONE;
-    }
-    int[] numbers = byMetric.get(metric);
-    if (numbers == null) {
-      byte[] bytes = metric.getBytes(UTF_8);
-      numbers = metrics.accepting(bytes, 0, bytes.length);
-      if (byMetric.size() >= METRICS_REMEMBERED_MAX) {
-        byMetric.clear();
-      }
-      byMetric.put(metric, numbers);
-    }
-    return numbers;
+    long span = LabelKeys.find(key, offset, length, DB_BYTES);
+    int db = dbs.find(key, LabelKeys.start(span), LabelKeys.end(span));
+    return db < 0 ? Anchors.NONE : confined[db];
   }
 
   /** Threads may each compile it, which is harmless since a selection is immutable. */

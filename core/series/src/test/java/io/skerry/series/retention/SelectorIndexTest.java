@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SelectorIndexTest {
-  private static final List<String> NAMES = List.of("__name__", "site", "device");
+  private static final List<String> NAMES = List.of("__name__", "db", "device");
   private static final List<String> VALUES = List.of("a", "b", "ab", "");
   private static final List<String> PATTERNS = List.of("a", "", "a|b", "a|", "a.*", ".*b", ".?");
 
@@ -31,8 +31,7 @@ class SelectorIndexTest {
           selectors.stream().map(one -> new Policy.Rule(one, random.nextLong(1, 100))).toList();
       var cutoffs = new Cutoffs(List.of(new Policy(50, rules)), 1_000);
       for (int series = 0; series < 30; series++) {
-        byte[] labels =
-            Labels.of("site", pick(random, VALUES), "device", pick(random, VALUES)).key();
+        byte[] labels = Labels.of("db", pick(random, VALUES), "device", pick(random, VALUES)).key();
         var key = new SeriesKey().set(VALUES.get(random.nextInt(3)), labels, 0, labels.length);
         int[] expected =
             IntStream.range(0, each.size()).filter(n -> each.get(n).matches(key)).toArray();
@@ -63,7 +62,7 @@ class SelectorIndexTest {
         SelectorIndex index = whole.only(chosen);
         for (int series = 0; series < 10; series++) {
           byte[] labels =
-              Labels.of("site", pick(random, VALUES), "device", pick(random, VALUES)).key();
+              Labels.of("db", pick(random, VALUES), "device", pick(random, VALUES)).key();
           var key = new SeriesKey().set(VALUES.get(random.nextInt(3)), labels, 0, labels.length);
           int[] expected = chosen.stream().filter(n -> each.get(n).matches(key)).toArray();
 
@@ -95,6 +94,26 @@ class SelectorIndexTest {
     assertThat(index.stepsPerKey()).isEqualTo(1);
     assertThat(index.singlesOutKey(other, 0, other.length)).isFalse();
     assertThat(index.singlesOutMetric("meter_kwh")).isFalse();
+  }
+
+  @Test
+  void oneDbsSelectorsAreNotTriedOnAnothersSeries() {
+    Matcher own = Matcher.equal("db", "a");
+    List<Selector> selectors =
+        IntStream.range(0, 20)
+            .mapToObj(
+                n -> new Matcher(Matcher.Type.REGEX, n < 10 ? "asset" : "__name__", ".+|" + n))
+            .flatMap(any -> Stream.of(List.of(own, any), List.of(own, Matcher.equal("db", "b"))))
+            .map(Selector::of)
+            .toList();
+    var index = new SelectorIndex(selectors, 2);
+    byte[] others = Labels.of("db", "b", "asset", "1").key();
+    byte[] owns = Labels.of("db", "a", "asset", "1").key();
+
+    assertThat(index.singlesOutKey(others, 0, others.length)).isFalse();
+    assertThat(index.singlesOutMetric("kw")).isFalse();
+    assertThat(index.covering()).noneMatch(each -> each.matchesKey(others, 0, others.length));
+    assertThat(index.matching(new SeriesKey().set("kw", owns, 0, owns.length))).hasSize(20);
   }
 
   private static Selector selector(Random random) {

@@ -55,7 +55,10 @@ record InfluxPredicate(List<Condition> tags, @Nullable String measurement, @Null
       String name = unquote(found.group(1));
       String value = unquote(found.group(3));
       boolean equal = found.group(2).equals("=");
-      if (!Set.of("_measurement", "_field", "_time", "_value").contains(name)) {
+      if (name.isEmpty()) {
+        // That is the name of a key's hidden mark.
+        throw new HttpException(400, "predicate has a tag with an empty name");
+      } else if (!Set.of("_measurement", "_field", "_time", "_value").contains(name)) {
         tags.addAll(onTag(labelOf(name, equal, value, given), equal, value));
       } else if (equal && (name.equals("_measurement") || name.equals("_field"))) {
         (name.equals("_field") ? fields : measurements).add(value);

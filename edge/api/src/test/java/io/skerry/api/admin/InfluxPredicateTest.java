@@ -69,6 +69,8 @@ class InfluxPredicateTest {
         "a=\"1",
         "a=~/x/",
         "a>1",
+        "\"\"!=\"keep\"",
+        "''='revision<=x'",
         "(a=\"1\")",
         "_value=1",
         "_measurement!=\"m\"",

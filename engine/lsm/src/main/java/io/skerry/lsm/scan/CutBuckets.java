@@ -15,10 +15,13 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 
 /**
  * What one series stores for the buckets that a delete takes, and that its tombstone leaves: the
- * notes on a pair's next samples and, below format level 5, points outside its range.
+ * notes on a pair's next samples and, below format level 5, points outside its range. An earlier
+ * bucket's notes of stale markers in its range go too.
  */
 final class CutBuckets {
   private final Map<Slice, long[]> left = new HashMap<>();
@@ -56,15 +59,36 @@ final class CutBuckets {
                   }
                 }
               }
+              LongStream.Builder runs = LongStream.builder();
+              if (atStart && mark.column() == RollupMark.Column.ENDS) {
+                addNotesInto(deletion, Stretch.within(stretches, Long.MIN_VALUE, from - 1), runs);
+              }
               if (outside.getCount() > 0) {
-                left.put(
-                    new Slice(key, series.length(), RollupMark.BYTES),
-                    new long[] {outside.getMin(), outside.getMax()});
+                runs.add(outside.getMin()).add(outside.getMax());
+              }
+              long[] bounds = runs.build().toArray();
+              if (bounds.length > 0) {
+                left.put(new Slice(key, series.length(), RollupMark.BYTES), bounds);
               }
             });
   }
 
-  /** The first and the last such time under each mark. */
+  private static void addNotesInto(Deletion deletion, List<Stretch> notes, LongConsumer runs) {
+    Column column = new Column(false);
+    var windows = new Windows(notes, Copies.WINDOW_POINTS, ScanGuard.NONE);
+    while (windows.next(column)) {
+      for (int at = 0; at < column.size(); at++) {
+        long nanos = column.times()[at];
+        long markerNanos = nanos + column.numbers()[at];
+        if (deletion.minNanos() <= markerNanos && markerNanos <= deletion.maxNanos()) {
+          runs.accept(nanos);
+          runs.accept(nanos);
+        }
+      }
+    }
+  }
+
+  /** Under each mark, the first and the last time of each run of them. */
   Map<Slice, long[]> left() {
     return left;
   }

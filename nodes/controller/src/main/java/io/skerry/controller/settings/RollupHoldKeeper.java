@@ -32,8 +32,7 @@ public final class RollupHoldKeeper {
 
   public void change(ControlMessage.Call call, HoldRollups hold, Consumer<AdminReply> onDone) {
     switch (hold.step()) {
-      case BEGIN -> settings.storeAndSpread(call, old -> begun(old, hold.id()), onDone);
-      case BEGIN_IMPORT ->
+      case BEGIN, BEGIN_IMPORT ->
           settings.storeAndSpread(
               call, old -> FormerRollups.expectingBuckets(begun(old, hold.id())), onDone);
       case RENEW -> {

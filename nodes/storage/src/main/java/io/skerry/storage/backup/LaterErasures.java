@@ -3,14 +3,17 @@ package io.skerry.storage.backup;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Feature;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.UnnotedDoubts;
 import io.skerry.storage.manifest.StoredManifest;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -42,7 +45,10 @@ public final class LaterErasures {
   private final long sinceMillis;
 
   /** The deletes up to this id are in what is restored. */
-  private final long copiedThrough;
+  private long copiedThrough;
+
+  /** The format level of what is restored. No delete since ran at a lower one. */
+  private final int level;
 
   /** The audit of the cluster that was copied. Only among these does an id tell the order. */
   private final Set<AuditLine> own = new LinkedHashSet<>();
@@ -79,7 +85,9 @@ public final class LaterErasures {
       long afterId,
       @Nullable Catalog latest,
       long sinceMillis,
-      long copiedThrough) {
+      long copiedThrough,
+      int level) {
+    this.level = level;
     this.clusterId = clusterId;
     this.afterId = afterId;
     this.latest = latest;
@@ -96,7 +104,8 @@ public final class LaterErasures {
             backup.source().deletedThrough(),
             latest,
             backup.startedMillis(),
-            backup.settings().get(Deletes.SETTING).lastId());
+            backup.settings().get(Deletes.SETTING).lastId(),
+            backup.formatLevel());
     erasures.own.addAll(erasures.read(backups, erasures.ownPages, erasures.ownGaps));
     // The newest lines are in the settings, which a store of backups has in its catalogs.
     AuditLog.Page newest = latest.settings().get(AuditLog.RECENT);
@@ -110,11 +119,22 @@ public final class LaterErasures {
 
   /** Those that a cluster's own store has not finished. Every one of another cluster counts. */
   static LaterErasures ofCluster(ObjectStore store, ClusterSpec cluster) throws IOException {
-    long applied = SettingsStore.load(store).get(Deletes.SETTING).appliedThrough();
+    Deletes deletes = SettingsStore.load(store).get(Deletes.SETTING);
     LaterErasures erasures =
-        new LaterErasures(cluster.id(), applied, null, Long.MIN_VALUE, Long.MAX_VALUE);
+        new LaterErasures(
+            cluster.id(),
+            deletes.appliedThrough(),
+            null,
+            Long.MIN_VALUE,
+            deletes.lastId(),
+            new LevelStore(store).level());
     erasures.learnFrom(store);
     return erasures;
+  }
+
+  /** A cluster's own store may have gained deletes while it was copied. */
+  void onCopied(Deletes listed) {
+    copiedThrough = listed.lastId();
   }
 
   /** The backup up to which the source knows of erasures. Empty for a cluster's own store. */
@@ -186,8 +206,12 @@ public final class LaterErasures {
   /** Those that will be applied, and that left it open whether they meant some other series. */
   public List<AuditLine> withDoubts() {
     return Stream.concat(ownErasures().values().stream(), foreignErasures().stream())
-        .filter(line -> line.hasDoubts() && !undone.contains(line.id()))
+        .filter(line -> doubting(line).hasDoubts() && !undone.contains(line.id()))
         .toList();
+  }
+
+  private AuditLine doubting(AuditLine line) {
+    return Feature.DOUBTFUL_FILTERS.isInDataOf(level) ? line : UnnotedDoubts.addTo(line);
   }
 
   /** Has those take all that they may have meant. */
@@ -314,7 +338,7 @@ public final class LaterErasures {
       throws IOException {
     Set<AuditLine> widened = takesDoubts ? Set.copyOf(withDoubts()) : Set.of();
     return unmask(
-        line -> widened.contains(line) ? line.withDoubtsTaken() : line,
+        line -> widened.contains(line) ? doubting(line).withDoubtsTaken() : line,
         cluster,
         listed,
         store,
@@ -330,7 +354,8 @@ public final class LaterErasures {
       List<ManifestKey> manifests,
       Workforce workforce)
       throws IOException {
-    return unmask(AuditLine::onlyDoubts, cluster, listed, store, manifests, workforce);
+    return unmask(
+        line -> doubting(line).onlyDoubts(), cluster, listed, store, manifests, workforce);
   }
 
   private List<Delete> unmask(

@@ -139,6 +139,7 @@ public final class Restore {
             "the source's retention was lengthened during the restore, so expired points could"
                 + " come back. Run it again");
       }
+      erasures.onCopied(settings.get(Deletes.SETTING));
       learnOfDeletesMeanwhile();
       level = new LevelStore(source).level();
       accountForRegions(RegionLayout.of(original, settings), manifests, census, committed);

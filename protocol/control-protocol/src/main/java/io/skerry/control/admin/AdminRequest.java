@@ -107,7 +107,7 @@ public sealed interface AdminRequest {
   record HoldRollups(long id, Step step) implements AdminRequest {
     public enum Step {
       BEGIN,
-      /** Begins a hold under which another cluster's buckets are written. */
+      /** The same as {@link #BEGIN}, for another cluster's buckets. */
       BEGIN_IMPORT,
       RENEW,
       END
