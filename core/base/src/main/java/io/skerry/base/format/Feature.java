@@ -65,7 +65,8 @@ public enum Feature {
 
   /** A frame, and an entry, may have its keys packed. 0.9.0 would read neither. */
   PACKED_KEYS(7),
-  ;
+  /** The audit has each delete's request keys, and each db a share of the deletes that wait. */
+  AUDITED_REQUESTS(7);
 
   private final int level;
 
