@@ -1,5 +1,6 @@
 package io.skerry.series;
 
+import io.skerry.base.bytes.Slice;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -67,6 +68,14 @@ public interface SeriesSnapshot extends AutoCloseable {
       }
     }
     return Extent.NOTHING;
+  }
+
+  /**
+   * Reports the labels and the metric names of each series that has a point from {@code sinceNanos}
+   * on, and maybe others, without reading a file. Returns false if it cannot.
+   */
+  default boolean outline(long sinceNanos, Consumer<Slice> keys, Consumer<Slice> metrics) {
+    return false;
   }
 
   /** A blocking job that brings into the caches what some scans will read from one file. */

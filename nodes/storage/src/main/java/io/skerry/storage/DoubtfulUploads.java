@@ -8,6 +8,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.env.LatePuts;
 import io.skerry.base.env.Loop;
+import io.skerry.base.env.RetriedJob;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -57,7 +58,7 @@ final class DoubtfulUploads {
     waitingNanos = ownNanos;
     inheritedNanos = ownNanos + puts.window().toNanos();
     if (puts.window().isPositive()) {
-      loop.offload(Loop.Pool.IO, this::findStart, this::onStart, _ -> {});
+      new RetriedJob(loop, Loop.Pool.IO).run(this::findStart, this::onStart, (_, _) -> {});
     }
   }
 

@@ -161,7 +161,15 @@ public final class SeriesHashes {
     }
 
     public long unspelled(int field) {
-      return ofSeries(keyHash, schemas.get(schema).hashes[field]);
+      return ofSeries(keyHash, name(field));
+    }
+
+    public long key() {
+      return keyHash;
+    }
+
+    public long name(int field) {
+      return schemas.get(schema).hashes[field];
     }
 
     /** One hash for all the row's series. With one field, it is that series' own. */

@@ -19,6 +19,9 @@ public sealed interface SeriesMessage {
   /** The longest that a leader keeps a {@link Count} waiting while it reads a region's series. */
   Duration PATIENCE = Duration.ofSeconds(1);
 
+  /** How long a gateway waits for the answer. */
+  Duration DEADLINE = PATIENCE.plusMillis(500);
+
   /**
    * Asks how many of the series in some {@link SeriesHashes} are new. It changes nothing.
    *

@@ -37,6 +37,7 @@ final class Account {
   final String token;
   final Allowance points;
   final Allowance newSeries;
+  final KnownReplicas replicas;
   final Metrics.Counter pointsStoredHere;
   private final Metrics.Counter newSeriesHere;
   private final Map<Limit, Metrics.Counter> refusedHere = new EnumMap<>(Limit.class);
@@ -64,6 +65,7 @@ final class Account {
     this.token = token;
     points = new Allowance(Limit.POINTS_PER_SECOND, nowNanos);
     newSeries = new Allowance(Limit.NEW_SERIES_PER_HOUR, nowNanos);
+    replicas = new KnownReplicas(nowNanos);
     pointsLastMinute = new RecentCount(Duration.ofMinutes(1), nowNanos);
     newSeriesLastHour = new RecentCount(HOUR, nowNanos);
     refusedSeriesLastMinute = new RecentCount(Duration.ofMinutes(1), nowNanos);

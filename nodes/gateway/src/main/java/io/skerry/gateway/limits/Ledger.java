@@ -29,6 +29,12 @@ final class Ledger {
   private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
   private static final Duration SEARCH_PERIOD = Duration.ofMinutes(1);
 
+  /** A gateway that starts without the store finds the others only by their reports. */
+  private static final Duration REPORT_PERIOD = Duration.ofSeconds(1);
+
+  /** After this it takes it that there are none. */
+  private static final Duration START_PATIENCE = REPORT_PERIOD.multipliedBy(5);
+
   private final NodeContext context;
   private final Loop loop;
   private final ControlLink link;
@@ -44,6 +50,7 @@ final class Ledger {
   private Loop.@Nullable Timer report;
   private long reportNanos;
   private boolean greeted;
+  private boolean hasJustStarted = true;
 
   Ledger(NodeContext context, ControlLink link) {
     this.context = context;
@@ -53,6 +60,19 @@ final class Ledger {
     stored = new StoredUsage(context, accounts.values());
     link.watchSettings(settings -> accounts.values().forEach(each -> configure(each, settings)));
     loop.post(this::search);
+    loop.every(REPORT_PERIOD, this::reportIfLimited);
+    loop.after(START_PATIENCE, () -> hasJustStarted = false);
+  }
+
+  /** Whether it may yet hear what the tokens used before it started. */
+  boolean awaitsCounts() {
+    return hasJustStarted && answered.isEmpty() && !stored.isLoaded();
+  }
+
+  private void reportIfLimited() {
+    if (report == null && accounts.values().stream().anyMatch(each -> each.newSeries.isSet())) {
+      report();
+    }
   }
 
   Account account(String token) {
@@ -130,6 +150,9 @@ final class Ledger {
       case UsageMessage.Report(List<UsageMessage.Use> uses, long sentMillis) -> {
         Duration age = Duration.ofMillis(loop.wallMillis() - sentMillis);
         uses.forEach(use -> account(use.token()).heard(from, use, age, now));
+        if (!greeted && !answered.contains(from)) {
+          channel.send(from, new UsageMessage.Hello());
+        }
       }
     }
   }

@@ -103,7 +103,11 @@ public final class Limiter {
 
   private void count(RoutedRows rows, Charged write, long arrivedNanos) {
     double room = write.account.newSeries.room(loop.nowNanos());
-    checks.count(rows, write.sender.host(), check -> onChecked(check, room, write, arrivedNanos));
+    checks.count(
+        rows,
+        write.account.replicas,
+        write.sender.host(),
+        check -> onChecked(check, room, write, arrivedNanos));
   }
 
   /**
@@ -132,6 +136,8 @@ public final class Limiter {
       countAgain(check, write, arrivedNanos);
     } else if (growth == null) {
       gateway.write(gateway.pack(check.rows()), arrivedNanos, write);
+    } else if (ledger.awaitsCounts()) {
+      countAgain(check, write, arrivedNanos);
     } else if (growth.newSeries() + taken <= room) {
       reserve(account, growth.newSeries());
       write.claim =
@@ -149,7 +155,7 @@ public final class Limiter {
     Duration delay =
         Duration.ofNanos(Math.clamp(age.toNanos(), RECOUNT_MIN.toNanos(), RECOUNT_MAX.toNanos()));
     if (age.plus(delay)
-            .plus(SeriesChecks.DEADLINE)
+            .plus(SeriesMessage.DEADLINE)
             .compareTo(gateway.settings().admissionDeadline())
         < 0) {
       checks.hold(check, delay, () -> count(check.rows(), write, arrivedNanos));

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks leaders which of a write's series are new, before any of it is sent. */
 final class SeriesChecks {
-  static final Duration DEADLINE = SeriesMessage.PATIENCE.plusMillis(500);
 
   /** A check's own memory, and an allowance for each row's hashes. */
   private static final int OVERHEAD_BYTES = 1024;
@@ -53,7 +52,7 @@ final class SeriesChecks {
     private final Consumer<Check> onDone;
     private final Map<Address, Question> unanswered = new LinkedHashMap<>();
     private final Map<Address, PendingSeries.Share> withNewSeries = new LinkedHashMap<>();
-    private final Loop.Timer deadline = loop.after(DEADLINE, this::finish);
+    private final Loop.Timer deadline = loop.after(SeriesMessage.DEADLINE, this::finish);
     private final long bytes;
     private SeriesMessage.@Nullable Counted example;
     private long newSeries;
@@ -110,11 +109,12 @@ final class SeriesChecks {
       return withNewSeries;
     }
 
-    private void ask() {
+    private void ask(KnownReplicas replicas) {
       RouteTable routes = gateway.routes();
       long[][] names =
           Arrays.stream(rows.schemas()).map(SeriesHashes::ofNames).toArray(long[][]::new);
       int[] spellings = Arrays.stream(rows.schemas()).mapToInt(SeriesChecks::spellingOf).toArray();
+      long nowNanos = loop.nowNanos();
       long oldestNanos = Long.MAX_VALUE;
       for (int row = 0; row < rows.count(); row++) {
         oldestNanos = Math.min(oldestNanos, rows.nanos(row));
@@ -131,7 +131,7 @@ final class SeriesChecks {
           question = new Question(names.length);
           unanswered.put(leader, question);
         }
-        Slice key = Growth.keyOf(rows, row);
+        Slice key = replicas.countedAs(rows.key(row), nowNanos);
         long keyHash = Partitioner.hash(key.array(), key.offset(), key.length());
         question.hashes.add(
             row, region, routes.epoch(region), keyHash, schema, names[schema], spellings[schema]);
@@ -225,11 +225,11 @@ final class SeriesChecks {
         });
   }
 
-  void count(RoutedRows rows, String host, Consumer<Check> onDone) {
+  void count(RoutedRows rows, KnownReplicas replicas, String host, Consumer<Check> onDone) {
     Check check = new Check(rows, host, onDone);
     open.put(check.id, check);
     waitingBytes += check.bytes;
-    check.ask();
+    check.ask(replicas);
     check.finishIfAnswered();
   }
 

@@ -55,6 +55,7 @@ final class StoredUsage {
   private final Map<String, Long> unstored = new LinkedHashMap<>();
   private boolean busy = true;
   private boolean due;
+  private boolean loaded;
 
   /** The collection shows accounts as they are added. */
   StoredUsage(NodeContext context, Collection<Account> accounts) {
@@ -62,6 +63,10 @@ final class StoredUsage {
     this.accounts = accounts;
     loop = context.loop();
     loop.post(this::load);
+  }
+
+  boolean isLoaded() {
+    return loaded;
   }
 
   /** Called whenever an account's limits may have become known. */
@@ -95,6 +100,7 @@ final class StoredUsage {
         levels -> {
           levels.forEach(level -> unapplied.put(level.token, level));
           accounts.forEach(this::applyTo);
+          loaded = true;
           onIdle();
         },
         failure -> {

@@ -1,5 +1,6 @@
 package io.skerry.storage.census;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.query.node.RegionSource;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,10 @@ final class KnownSeries {
     private final long epoch;
     private final long firstAskedNanos;
     private @Nullable HashFilter hashes;
+
+    /** Until then, if it can be had: its series' labels and names, apart, and what was learned. */
+    private @Nullable HashFilter outline;
+
     private boolean awaited = true;
     private Loop.Timer timer = loop.after(SeriesMessage.PATIENCE, this::stopWaiting);
 
@@ -82,6 +88,14 @@ final class KnownSeries {
     /** Null until it has been read. */
     @Nullable HashFilter hashes() {
       return hashes;
+    }
+
+    @Nullable HashFilter outline() {
+      return outline;
+    }
+
+    private @Nullable HashFilter filter() {
+      return hashes != null ? hashes : outline;
     }
 
     /** Whether it is being read, and has not been for long. */
@@ -148,8 +162,9 @@ final class KnownSeries {
     }
 
     void add(long hash) {
-      if (hashes != null && hashes.add(hash)) {
-        grown(hashes, 1);
+      HashFilter own = filter();
+      if (own != null && own.add(hash)) {
+        grown(own, 1);
       }
     }
 
@@ -163,6 +178,25 @@ final class KnownSeries {
     private void stopWaiting() {
       awaited = false;
       onChange.run();
+    }
+
+    /** It needs no file, so it bounds what passes while the first read fails or hangs. */
+    private void readOutline() {
+      long sinceNanos = wantedSinceMillis * 1_000_000;
+      outlines.run(
+          region,
+          /* slow= */ false,
+          () -> {},
+          snapshot -> outlineOf(snapshot, sinceNanos),
+          found -> found.flatMap(each -> each).ifPresent(this::takeOutline));
+    }
+
+    private void takeOutline(HashFilter found) {
+      Table now = tables.get(region);
+      if (now != null && now.epoch == epoch && now.filter() == null) {
+        now.outline = found;
+        take(found.size());
+      }
     }
 
     private void read() {
@@ -217,6 +251,8 @@ final class KnownSeries {
     private void takeIn(HashFilter added) {
       HashFilter own = hashes;
       if (own == null) {
+        room += outline == null ? 0 : outline.size();
+        outline = null;
         hashes = added;
         take(added.size());
         dropAfter(LIFETIME.plusMillis(loop.random().nextLong(LIFETIME.toMillis())));
@@ -239,13 +275,16 @@ final class KnownSeries {
 
     private void drop() {
       timer.cancel();
-      room += hashes == null ? 0 : hashes.size();
+      HashFilter own = filter();
+      room += own == null ? 0 : own.size();
+      outline = null;
       tables.remove(region);
     }
   }
 
   private final Loop loop;
   private final RegionScans scans;
+  private final RegionScans outlines;
   private final Runnable onChange;
   private final long tableCapacity;
   private final Int2ObjectHashMap<Table> tables = new Int2ObjectHashMap<>();
@@ -259,6 +298,7 @@ final class KnownSeries {
   KnownSeries(NodeContext context, RegionSource regions, long memoryBytes, Runnable onChange) {
     loop = context.loop();
     scans = new RegionScans(loop, regions);
+    outlines = new RegionScans(loop, regions);
     this.onChange = onChange;
     room = memoryBytes / BYTES_PER_HASH;
     tableCapacity = Math.min(room / RegionScans.RUNNING_MAX, TABLE_HASHES_MAX);
@@ -283,10 +323,16 @@ final class KnownSeries {
     } else {
       return table;
     }
+    HashFilter outline = table != null && table.epoch == next.epoch ? table.outline : null;
     if (table != null) {
       table.drop();
     }
     tables.put(region, next);
+    if (outline != null) {
+      next.takeOutline(outline);
+    } else {
+      next.readOutline();
+    }
     next.read();
     return next;
   }
@@ -296,7 +342,7 @@ final class KnownSeries {
     for (room -= hashes; room < 0; ) {
       HashFilter largest =
           tables.values().stream()
-              .map(Table::hashes)
+              .map(Table::filter)
               .filter(Objects::nonNull)
               .max(Comparator.comparingInt(HashFilter::size))
               .orElseThrow();
@@ -308,6 +354,21 @@ final class KnownSeries {
     room += hashes.size();
     hashes.halve();
     room -= hashes.size();
+  }
+
+  /** Runs off the loop. */
+  private Optional<HashFilter> outlineOf(SeriesSnapshot snapshot, long sinceNanos) {
+    HashFilter hashes = new HashFilter();
+    Consumer<Slice> add =
+        text -> {
+          hashes.add(Partitioner.hash(text.array(), text.offset(), text.length()));
+          if (hashes.size() > tableCapacity) {
+            hashes.halve();
+          }
+        };
+    return snapshot.outline(sinceNanos, key -> add.accept(ReplicaMarks.seriesOf(key)), add)
+        ? Optional.of(hashes)
+        : Optional.empty();
   }
 
   /** Runs off the loop. */

@@ -7,16 +7,14 @@ import io.skerry.base.env.Network;
 import io.skerry.query.node.RegionSource;
 import io.skerry.write.SeriesHashes;
 import io.skerry.write.SeriesMessage;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.IntStream;
-import org.agrona.collections.LongHashSet;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A storage node's side of {@link SeriesMessage}. It does nothing until it is asked. */
 public final class SeriesCensus {
@@ -24,30 +22,21 @@ public final class SeriesCensus {
   private static final int PROBES_MAX = 64;
 
   /** A count that is yet to be answered. */
-  private final class Question {
-    final Address from;
-    final SeriesMessage.Count count;
-    final long moment = known.now();
-
-    /** The tables that are being read for it. */
-    final Set<KnownSeries.Table> awaited = new LinkedHashSet<>();
-
-    /** Those that are being read further back for it. */
-    final Set<KnownSeries.Table> reaching = new LinkedHashSet<>();
-
-    Question(Address from, SeriesMessage.Count count) {
-      this.from = from;
-      this.count = count;
+  private record Question(Address from, SeriesMessage.Count count, long moment, long askedNanos) {
+    // Its moment is its own, and its rows may be megabytes.
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Question that && moment == that.moment;
     }
 
-    boolean waits() {
-      awaited.removeIf(
-          table -> table.hashes() == null ? !table.isAwaited() : table.hasTried(moment));
-      reaching.removeIf(
-          table -> table.hasFailed(moment) || table.covers(count.oldestMillis().orElseThrow()));
-      return !awaited.isEmpty() || !reaching.isEmpty();
+    @Override
+    public int hashCode() {
+      return Long.hashCode(moment);
     }
   }
+
+  /** It waits until some reads have ended, or its patience has. */
+  private record Wait(BooleanSupplier goesOn, Loop.Timer patience) {}
 
   private final Loop loop;
 
@@ -56,9 +45,9 @@ public final class SeriesCensus {
   private final RegionScans probes;
   private final PaidSeries paid;
 
-  /** Each with the end of its patience. */
-  private final Map<Question, Loop.Timer> waiting = new LinkedHashMap<>();
+  private final SlicedJobs jobs;
 
+  private final Map<Question, Wait> waiting = new LinkedHashMap<>();
   private long waitingBytes;
 
   /** The regions' tables of series may take {@code memoryBytes} together. */
@@ -67,14 +56,18 @@ public final class SeriesCensus {
 
     known = new KnownSeries(context, regions, memoryBytes, this::answerWaiting);
     paid = new PaidSeries(loop);
+    jobs = new SlicedJobs(loop);
     probes = new RegionScans(loop, regions);
     channel = context.network().open(SeriesMessage.PROTOCOL, this::receive);
   }
 
   private void receive(Address from, SeriesMessage message) {
     switch (message) {
-      case SeriesMessage.Count count -> ask(new Question(from, count));
-      case SeriesMessage.Learn learn -> learn(from, learn);
+      case SeriesMessage.Count count ->
+          tally(
+              new Question(from, count, known.now(), loop.nowNanos()),
+              waitingBytes < WAITING_BYTES_MAX);
+      case SeriesMessage.Learn learn -> jobs.run(learn.rows(), new Lesson(from, learn)::learnSlice);
       case SeriesMessage.Probe probe when probes.pending() < PROBES_MAX ->
           probes.run(
               probe.region(),
@@ -91,127 +84,83 @@ public final class SeriesCensus {
     }
   }
 
-  private void ask(Question question) {
-    if (!answer(question, waitingBytes < WAITING_BYTES_MAX)) {
-      waiting.put(question, loop.after(SeriesMessage.PATIENCE, () -> retry(question, false)));
+  private void tally(Question question, boolean mayWait) {
+    var tally = new Tally(known, question.count, question.moment, mayWait);
+    jobs.run(
+        question.count.rows(),
+        () -> {
+          if (tally.countSlice()) {
+            return ageOf(question).compareTo(SeriesMessage.DEADLINE) < 0;
+          }
+          tally
+              .answer()
+              .ifPresentOrElse(
+                  answer -> channel.send(question.from, answer),
+                  () -> await(question, tally.waits()));
+          return false;
+        });
+  }
+
+  private Duration ageOf(Question question) {
+    return Duration.ofNanos(loop.nowNanos() - question.askedNanos);
+  }
+
+  private void await(Question question, BooleanSupplier goesOn) {
+    Duration left = SeriesMessage.PATIENCE.minus(ageOf(question));
+    if (left.isPositive() && goesOn.getAsBoolean()) {
+      waiting.put(question, new Wait(goesOn, loop.after(left, () -> retry(question, false))));
       waitingBytes += question.count.rows().length();
+    } else {
+      tally(question, left.isPositive());
     }
   }
 
   private void answerWaiting() {
-    for (Question question : List.copyOf(waiting.keySet())) {
-      if (!question.waits()) {
-        retry(question, true);
+    for (var each : List.copyOf(waiting.entrySet())) {
+      if (!each.getValue().goesOn.getAsBoolean()) {
+        retry(each.getKey(), true);
       }
     }
   }
 
   private void retry(Question question, boolean mayWait) {
-    if (answer(question, mayWait)) {
-      Objects.requireNonNull(waiting.remove(question)).cancel();
-      waitingBytes -= question.count.rows().length();
-    }
+    Objects.requireNonNull(waiting.remove(question)).patience.cancel();
+    waitingBytes -= question.count.rows().length();
+    tally(question, mayWait);
   }
 
-  /** Returns false, and sends nothing, if it may wait and a region's table is being read for it. */
-  private boolean answer(Question question, boolean mayWait) {
-    LongHashSet fresh = new LongHashSet();
-    LongHashSet pending = new LongHashSet();
-    BitSet newFields = new BitSet();
-    int firstField = 0;
-    int exampleRow = 0;
-    int exampleField = 0;
-    int unchecked = 0;
-    boolean unsure = false;
-    Optional<Long> oldest = question.count.oldestMillis();
-    for (var rows = new SeriesHashes.Reader(question.count.rows()); rows.next(); ) {
-      KnownSeries.Table table = known.of(rows.region(), rows.epoch());
-      HashFilter hashes = table.hashes();
-      if (hashes == null) {
-        question.awaited.add(table);
-        unchecked++;
-        for (int field = 0; table.isExpected() && field < rows.fields(); field++) {
-          pending.add(rows.series(field));
-        }
-      } else if (oldest.isPresent() && !table.covers(oldest.get()) && hasNewSeries(rows, hashes)) {
-        unchecked++;
-        if (!table.hasFailed(question.moment)) {
-          table.readBackTo(oldest.get());
-          question.reaching.add(table);
-        }
+  /** The way through a {@link SeriesMessage.Learn}. */
+  private final class Lesson {
+    private final Address from;
+    private final long id;
+    private final SeriesHashes.Reader rows;
+    private final BitSet newFields;
+    private int bit;
+    private int unpaid;
+
+    Lesson(Address from, SeriesMessage.Learn learn) {
+      this.from = from;
+      id = learn.id();
+      rows = new SeriesHashes.Reader(learn.rows());
+      newFields = BitSet.valueOf(learn.newFields());
+    }
+
+    /** Returns whether rows may be left. */
+    boolean learnSlice() {
+      for (int first = bit; rows.next(); ) {
+        KnownSeries.Table table = known.of(rows.region(), rows.epoch());
         for (int field = 0; field < rows.fields(); field++) {
-          boolean unknown = SpelledSeries.isNew(hashes, rows, field);
-          if (unknown && !table.cannotReachBack()) {
-            pending.add(rows.series(field));
-          } else if (unknown) {
-            unsure = true;
-            fresh.add(rows.series(field));
-            newFields.set(firstField + field);
-            exampleRow = rows.row();
-            exampleField = field;
-          }
+          SpelledSeries.add(table::add, rows, field);
+          unpaid += newFields.get(bit++) && paid.pay(rows.series(field)) ? 1 : 0;
         }
-      } else if (mayHaveNewSeries(rows, hashes)) {
-        boolean allKnown = true;
-        for (int field = 0; field < rows.fields(); field++) {
-          if (SpelledSeries.isNew(hashes, rows, field)) {
-            allKnown = false;
-            fresh.add(rows.series(field));
-            newFields.set(firstField + field);
-            exampleRow = rows.row();
-            exampleField = field;
-          }
-        }
-        if (allKnown && hashes.isWhole()) {
-          table.add(rows.allSeries());
-        } else if (!allKnown && !table.isCurrent(question.moment)) {
-          unsure = true;
-          table.catchUp(question.moment);
-          question.awaited.add(table);
+        if (bit - first >= SlicedJobs.SLICE) {
+          return true;
         }
       }
-      firstField += rows.fields();
-    }
-    if (mayWait && question.waits()) {
+      if (!newFields.isEmpty()) {
+        channel.send(from, new SeriesMessage.Learned(id, unpaid));
+      }
       return false;
-    }
-    channel.send(
-        question.from,
-        new SeriesMessage.Counted(
-            question.count.id(),
-            fresh.size(),
-            exampleRow,
-            exampleField,
-            unchecked,
-            newFields.toLongArray(),
-            unsure,
-            pending.size()));
-    return true;
-  }
-
-  private static boolean hasNewSeries(SeriesHashes.Reader row, HashFilter hashes) {
-    return IntStream.range(0, row.fields())
-        .anyMatch(field -> SpelledSeries.isNew(hashes, row, field));
-  }
-
-  /** A whole table also remembers rows, so a known one takes one look-up for all its fields. */
-  private static boolean mayHaveNewSeries(SeriesHashes.Reader row, HashFilter hashes) {
-    return !hashes.isWhole() || hashes.isNew(row.allSeries());
-  }
-
-  private void learn(Address from, SeriesMessage.Learn learn) {
-    BitSet newFields = BitSet.valueOf(learn.newFields());
-    int bit = 0;
-    int unpaid = 0;
-    for (var rows = new SeriesHashes.Reader(learn.rows()); rows.next(); ) {
-      KnownSeries.Table table = known.of(rows.region(), rows.epoch());
-      for (int field = 0; field < rows.fields(); field++) {
-        SpelledSeries.add(table::add, rows, field);
-        unpaid += newFields.get(bit++) && paid.pay(rows.series(field)) ? 1 : 0;
-      }
-    }
-    if (!newFields.isEmpty()) {
-      channel.send(from, new SeriesMessage.Learned(learn.id(), unpaid));
     }
   }
 }

@@ -58,7 +58,12 @@ public final class Snapshots {
     long id = nextId++;
     RevocableSnapshot snapshot =
         new RevocableSnapshot(
-            view, data.changes().now(), data.spellings(), data.readWork, () -> release(id));
+            view,
+            data.changes().now(),
+            data.spellings(),
+            TableTexts.of(data, buffers),
+            data.readWork,
+            () -> release(id));
     buffers.forEach(Buffer::pin);
     List<LocalFile> files = data.buffers().files();
     files.forEach(LocalFile::pin);

@@ -1,6 +1,7 @@
 package io.skerry.storage.census;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.skerry.base.Spelling;
@@ -77,7 +78,8 @@ class SeriesCensusTest {
         1,
         Partitioner.hash(new byte[0], 0, 0),
         0,
-        SeriesHashes.ofNames(Schema.of("a_b_c", "a_b_d")));
+        SeriesHashes.ofNames(Schema.of("a_b_c", "a_b_d")),
+        Spelling.of("a"));
     assertThat(count(rows.rows())).isEqualTo(1);
     assertThat(
             FirstPoint.is(
@@ -131,6 +133,60 @@ class SeriesCensusTest {
     assertThat(count(line("a_b_c"))).as("the first to go on with an import").isZero();
     assertThat(count(line("a_b"))).isZero();
     assertThat(count(line(""))).as("no line").isZero();
+  }
+
+  @Test
+  void onlyOneSpellingGoesOnWithAnImportedSeries() {
+    start(1 << 20);
+    stored =
+        new Empty() {
+          @Override
+          public Extent seriesBeyond(Extent earlier, long sinceNanos, Consumer<SeriesKey> found) {
+            found.accept(
+                new SeriesKey().set("a_b_c_d", new byte[0], 0, 0).spelled(Spelling.NO_LINE));
+            return Extent.NOTHING;
+          }
+        };
+    assertThat(count(line("a_b"))).as("the first").isZero();
+    assertThat(count(line("a_b_c"))).isOne();
+    assertThat(count(line("a_b"))).isZero();
+    assertThat(count(line(""))).as("no line").isZero();
+  }
+
+  @Test
+  void millionsOfFieldsAreCountedAndLearnedWhileOtherWritesAreAnswered() {
+    start(64 << 20);
+    count(rows(1, REGIONS, 1));
+    send(new SeriesMessage.Learn(rows(1, REGIONS, 1), 0, new long[0]));
+    long[] names = new SplittableRandom(7).longs(4000).toArray();
+    var keys = new SplittableRandom(8);
+    var wide = new SeriesHashes.Writer(1);
+    for (int row = 0; row < 300; row++) {
+      wide.add(row, row % REGIONS, 1, keys.nextLong(), 0, names);
+    }
+    var counted = counted(wide.rows(), 1_200_000);
+    assertThat(counted.newSeries()).isCloseTo(1_200_000, withinPercentage(1));
+
+    var learn = new SeriesMessage.Learn(wide.rows(), 2, counted.newFields());
+    var other = new SeriesMessage.Count(3, rows(1, REGIONS, 1), Optional.empty());
+    gateway.post(() -> channel.send(storage.info().address(), learn));
+    send(other);
+    assertThat(answers.getFirst()).isInstanceOf(SeriesMessage.Counted.class);
+    assertThat(answers.getLast()).isEqualTo(new SeriesMessage.Learned(2, 1_200_000));
+    answers.clear();
+
+    var again = new SeriesMessage.Count(4, wide.rows(), Optional.empty());
+    gateway.post(() -> channel.send(storage.info().address(), again));
+    send(other);
+    assertThat(answers).extracting("id", "newSeries").containsExactly(tuple(3L, 0), tuple(4L, 0));
+  }
+
+  private SeriesMessage.Counted counted(Slice rows, int newFields) {
+    send(new SeriesMessage.Count(1, rows, Optional.empty()));
+    var counted = (SeriesMessage.Counted) answers.removeLast();
+    assertThat(counted.unsure()).isFalse();
+    assertThat(BitSet.valueOf(counted.newFields()).cardinality()).isEqualTo(newFields);
+    return counted;
   }
 
   private static Slice line(String measurement) {

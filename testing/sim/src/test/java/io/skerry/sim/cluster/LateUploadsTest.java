@@ -88,6 +88,21 @@ final class LateUploadsTest {
   }
 
   @Test
+  void norAfterACleanStopAndAStartWhileTheStoreFails() {
+    start(1);
+    write(CUSTOMER);
+    operator.flush(PATIENCE);
+    SimHost leader = operator.posts().regionLeaders().getFirst();
+    stop(leader);
+    world.store().cutOff(leader.id(), true);
+    restart(leader);
+    world.store().cutOff(leader.id(), false);
+    world.runFor(Duration.ofSeconds(20));
+    erase();
+    assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
+  }
+
+  @Test
   void uploadsThatKeepTimingOutDoNotHoldAPurgeUpForGood() {
     start(1);
     world.store().setRepeatedPuts(_ -> true);
@@ -148,9 +163,7 @@ final class LateUploadsTest {
       case SPLIT -> insist(new AdminRequest.Split(region));
       case CRASH -> restart(leader);
       case STOP -> {
-        var handedOver = new AtomicBoolean();
-        leader.post(() -> cluster.node(leader).prepareToStop(() -> handedOver.set(true)));
-        world.await("the hand-over", PATIENCE, handedOver::get);
+        stop(leader);
         restart(leader);
       }
       case CRASH_AND_FORGET -> forget(leader);
@@ -161,6 +174,12 @@ final class LateUploadsTest {
       case TAKEOVER -> world.hosts(Role.CONTROLLER).forEach(this::restart);
     }
     write("another");
+  }
+
+  private void stop(SimHost host) {
+    var handedOver = new AtomicBoolean();
+    host.post(() -> cluster.node(host).prepareToStop(() -> handedOver.set(true)));
+    world.await("the hand-over", PATIENCE, handedOver::get);
   }
 
   private void restart(SimHost host) {

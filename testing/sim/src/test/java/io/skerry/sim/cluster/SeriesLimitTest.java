@@ -18,6 +18,7 @@ import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.RoutedRows;
 import io.skerry.storage.StorageNode;
 import io.skerry.storage.census.SeriesCensus;
+import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
@@ -110,6 +111,38 @@ final class SeriesLimitTest {
     limit(begunUnderTheLimit ? 100 : 10);
     assertThat(ending(send(1, TOKEN, 0, 80, "b"))).isEqualTo("Stored");
     assertCharged(begunUnderTheLimit ? 80 : 0);
+  }
+
+  @Test
+  void aLabelWithEndlessValuesIsNoReplicas() {
+    start(16);
+    limit(10);
+    assertThat(ending(send(0, TOKEN, 0, 1, "a"))).isEqualTo("Stored");
+    Map<String, String> labels = new HashMap<>(Map.of("id", "m0"));
+    BatchBuilder batch = new BatchBuilder();
+    for (int request = 1; request < 1524; request++) {
+      labels.put("replica", "r" + request);
+      batch.point("meter", labels, loops.get("g1").wallMillis() * 1_000_000, 1.5);
+    }
+    assertThat(ending(send(0, TOKEN, batch))).isEqualTo("500 left out");
+    assertThat(ending(send(0, TOKEN, 0, 1, "a"))).isEqualTo("Stored");
+  }
+
+  @Test
+  void aGatewayThatFindsNoOtherInTheStoreStillLearnsTheCount() {
+    start(17);
+    limit(3600);
+    assertThat(write(TOKEN, 0, 3500)).isEqualTo("Stored");
+    world.runFor(ofSeconds(1));
+    SimHost restarted = world.hosts(Role.GATEWAY).getFirst();
+    restarted.kill();
+    world.store().cutOff(restarted.id(), true);
+    cluster.start(restarted);
+    world.runFor(ofSeconds(10));
+    assertThat(write(TOKEN, 3500, 3800)).isEqualTo("300 left out");
+    assertThat(write(TOKEN, 3500, 3550)).isEqualTo("Stored");
+    world.runFor(ofSeconds(1));
+    assertThat(limiters.get("g2").usage(TOKEN).newSeriesLastHour()).isEqualTo(3550);
   }
 
   @Test
@@ -296,6 +329,29 @@ final class SeriesLimitTest {
     assertCharged(220);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeaderThatCannotReadItsRecentFilesPassesTheFleetButNoLeak(boolean hang) {
+    start(18);
+    assertThat(write(TOKEN, 0, 2000)).isEqualTo("Stored");
+    call(new AdminRequest.FlushAll());
+    if (hang) {
+      world.store().delayGets(ObjectKeys::isData, Duration.ofHours(1));
+    } else {
+      world.store().failGets(ObjectKeys::isData);
+    }
+    for (SimHost host : world.hosts(Role.STORAGE)) {
+      for (int region = 0; region < REGIONS; region++) {
+        call(new AdminRequest.Move(region, host.id()));
+      }
+    }
+    limit(150);
+    assertThat(repeated(0, 2000)).isEqualTo("Stored");
+    assertThat(write(TOKEN, 0, 2100)).isEqualTo("Stored");
+    assertThat(write(TOKEN, 2100, 2200)).isEqualTo("Refused");
+    assertThat(write(TOKEN, 0, 2100)).isEqualTo("Stored");
+  }
+
   @Test
   void aWriteDuringAFailoverKeepsToTheLimit() {
     start(15);
@@ -453,6 +509,12 @@ final class SeriesLimitTest {
           (loop.wallMillis() - age.toMillis()) * 1_000_000,
           1.5);
     }
+    return send(gateway, token, batch);
+  }
+
+  private Sent send(int gateway, String token, BatchBuilder batch) {
+    SimHost host = world.hosts(Role.GATEWAY).get(gateway);
+    Loop loop = loops.get(host.id());
     var node = (GatewayNode) cluster.node(host);
     RoutedRows rows = RoutedRows.of(batch.build(), node.partitioner(), "replica");
     Sent sent = new Sent(token);
