@@ -19,6 +19,9 @@ public final class WriteBuffer {
   private static final long FULL_BYTES = 256L << 20;
   private static final int FULL_ROWS = 16 << 20;
 
+  /** A read of all takes 200 bytes for each, and must fit in a query's memory. */
+  private static final int FULL_SCHEMAS = 1 << 18;
+
   /**
    * A flush lists the keys of each label: a range of postings, and the label's term if it is new.
    */
@@ -110,7 +113,9 @@ public final class WriteBuffer {
 
   /** Whether the buffer must be frozen before more is appended. Batches under 64 MiB then fit. */
   public boolean isFull() {
-    return memoryBytes >= FULL_BYTES || (inbox != null && inbox.rowCount() >= FULL_ROWS);
+    return memoryBytes >= FULL_BYTES
+        || (inbox != null
+            && (inbox.rowCount() >= FULL_ROWS || inbox.schemaCount() >= FULL_SCHEMAS));
   }
 
   /** The heap that the rows and indexes took at the last call of one of the other methods. */

@@ -9,6 +9,7 @@ import io.skerry.lsm.Compaction.Coding;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Schema;
+import io.skerry.rows.Spellings;
 import io.skerry.series.LabelSink;
 import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
@@ -139,6 +140,28 @@ final class HeapChargeTest {
     List<FileInfo> merged = Fixtures.merge(store, new Compaction(files, 0, Coding.QUICK), "m");
     view = store.view(merged, List.of(buffer), 0, () -> {});
     assertThat(countPoints(view, Selection.of(), ScanGuard.NONE)).isEqualTo(points);
+  }
+
+  /** A table may take six times a full buffer, at 60 bytes a key. */
+  @Test
+  void aFewRowsTakeLittleForTheOtherKeysOfALargeTable() {
+    int keys = 300_000;
+    WriteBuffer first = new WriteBuffer();
+    first.append(pointsOf(0, keys));
+    SeriesTable table = first.table();
+    var buffer = new WriteBuffer(table, table.heapBytes(), new Spellings());
+    buffer.append(pointsOf(keys - 10, keys));
+    buffer.append(pointsOf(keys - 10, keys));
+    BufferSnapshot rows = buffer.freeze();
+    assertThat(rows.memoryBytes()).isLessThan(6L * keys);
+    SeriesSnapshot view = store.view(List.of(), List.of(rows), 0, () -> {});
+    assertThat(countPoints(view, Selection.of(), ScanGuard.NONE)).isEqualTo(10);
+  }
+
+  private static Slice pointsOf(int fromKey, int toKey) {
+    BatchBuilder batch = new BatchBuilder();
+    IntStream.range(fromKey, toKey).forEach(key -> batch.point("m", Map.of("k", "k" + key), 1, 1L));
+    return batch.build();
   }
 
   private static void checkScan(SeriesSnapshot view, Selection selection) {

@@ -58,6 +58,24 @@ final class HungCacheDiskTest implements Disk.Impatient {
     assertThat(fixtures.diskBytes()).isEqualTo(7);
   }
 
+  @Test
+  void aSpilledFileIsLostByOneLongStallButNotByTwoBriefOnes() throws IOException {
+    long[] nanos = {0};
+    var cache = new DiskCache(disk(), 1 << 20, fixtures.metrics.gauge("bytes", "Cached"));
+    var local = new LocalFiles(cache, () -> nanos[0]);
+    List<String> lost = new ArrayList<>();
+    local.onLost(lost::add);
+    local.add("a", Slice.of(new byte[100]));
+    local.moveToDisk("a", 0);
+    hung = true;
+    for (int second : List.of(0, 1, 7200, 7203, 7206)) {
+      assertThat(lost).isEmpty();
+      nanos[0] = second * 1_000_000_000L;
+      assertThatThrownBy(() -> local.readWhole("a"));
+    }
+    assertThat(lost).containsExactly("a");
+  }
+
   private Disk disk() {
     return (Disk)
         Proxy.newProxyInstance(

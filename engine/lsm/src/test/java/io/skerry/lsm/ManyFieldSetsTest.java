@@ -148,6 +148,20 @@ final class ManyFieldSetsTest {
   }
 
   @Test
+  void aBufferIsFullBeforeItHasMoreMetricsThanAReadHasMemoryFor() {
+    WriteBuffer buffer = new WriteBuffer();
+    int metrics = 0;
+    while (!buffer.isFull()) {
+      BatchBuilder batch = new BatchBuilder();
+      for (int row = 0; row < 10_000; row++) {
+        batch.row(Schema.of("m" + metrics++), key(0), 1, 1L);
+      }
+      buffer.append(batch.build());
+    }
+    assertThat(metrics).isBetween(100_000, 300_000);
+  }
+
+  @Test
   void namesInDoubtAreDecidedInAFewPassesOverTheBuffer() {
     assertThat(allocatedToName(240_000)).isLessThan(5 * allocatedToName(80_000));
   }

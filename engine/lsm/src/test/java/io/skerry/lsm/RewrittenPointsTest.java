@@ -6,6 +6,7 @@ import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Schema;
 import io.skerry.series.Labels;
+import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesSnapshot;
@@ -42,5 +43,22 @@ final class RewrittenPointsTest {
     assertThat(points).isEqualTo(times);
     assertThat(export.heaviest()).isLessThan(75_000);
     model.check(view, Selection.of());
+
+    int[] heaviest = {0};
+    ScanGuard query =
+        new ScanGuard() {
+          @Override
+          public void check() {}
+
+          @Override
+          public void admitPoints(int count) {
+            heaviest[0] = Math.max(heaviest[0], count);
+          }
+        };
+    try (SeriesCursor cursor = view.open(Selection.of(), query)) {
+      assertThat(cursor.next()).isTrue();
+      assertThat(cursor.points().size()).isEqualTo(times);
+    }
+    assertThat(heaviest[0]).as("a query, which reads a series whole").isLessThan(150_000);
   }
 }

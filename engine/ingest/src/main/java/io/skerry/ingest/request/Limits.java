@@ -45,6 +45,12 @@ public final class Limits {
 
   public static final int FIELDS = 10_000;
 
+  /** A request's different sets of fields. Outside line protocol, that is about its metrics. */
+  public static final int FIELD_SETS = 100_000;
+
+  /** The names in all those sets together. */
+  public static final int FIELD_SET_NAMES = 2_000_000;
+
   /** The bounds of one OTLP histogram, or the quantiles of one summary. */
   public static final int BUCKETS = 1000;
 

@@ -12,11 +12,17 @@ final class FirstStreams {
   /** The streams of later groups are not noted. */
   private static final int GROUPS_MAX = Integer.MAX_VALUE >>> RowTail.SLOT_BITS;
 
+  // Nor are those of a few keys from a large table, or a trickle would fill its buffers.
+  private static final int KEYS_MIN = 1 << 17;
+  private static final long SPARSENESS_MAX = 256;
+
   /** By key: the group plus one above the slot, or zero. */
   private int[] places = {};
 
   /** By group plus one: the table's number for its schema. */
   private int[] schemas = {-1};
+
+  private int keyCount;
 
   long heapBytes() {
     return (long) Integer.BYTES * (places.length + schemas.length);
@@ -24,7 +30,9 @@ final class FirstStreams {
 
   /** The key and the schema are numbers of the table. */
   void add(int key, int schema, int group, int slot) {
-    if (group >= GROUPS_MAX) {
+    keyCount++;
+    boolean isSparse = key >= Math.max(places.length, KEYS_MIN + SPARSENESS_MAX * keyCount);
+    if (group >= GROUPS_MAX || isSparse) {
       return;
     }
     if (key >= places.length) {

@@ -18,6 +18,9 @@ final class GroupScan {
   /** A series is admitted as it grows once it has so many points. */
   private static final int POINTS_UNCHECKED = 4096;
 
+  /** More rows may be resends of a few points, so they are weeded out as they are read. */
+  private static final int APPENDED_ROWS_MAX = 128 << 10;
+
   private final int lastOrder;
   private final ScanGuard guard;
   private final SortedRows[] parts;
@@ -121,7 +124,8 @@ final class GroupScan {
   boolean read(int slot, int field, long fromNanos, long toNanos, int weightMax, Column into) {
     if (into.weight() > weightMax) {
       return false;
-    } else if (tryAppend(slot, field, fromNanos, toNanos, weightMax, into)) {
+    } else if (tryAppend(
+        slot, field, fromNanos, toNanos, Math.min(weightMax, APPENDED_ROWS_MAX), into)) {
       return true;
     }
     var series = new SeriesRows(guard);

@@ -1,5 +1,6 @@
 package io.skerry.lsm.buffer;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.migration.MalformedRows;
@@ -43,9 +44,11 @@ public final class Inbox {
   private IntUnaryOperator numbers = IntUnaryOperator.identity();
   private int size;
   private int loaded;
+  private @Nullable RuntimeException failure;
   private volatile long tableBytes;
   private volatile long spareBytes;
   private volatile int rowCount;
+  private volatile int schemaCount;
   private volatile long labelCount;
 
   public Inbox(TableKeys keys, Spellings spellings) {
@@ -161,6 +164,11 @@ public final class Inbox {
     return rowCount;
   }
 
+  /** Their schemas. */
+  public int schemaCount() {
+    return schemaCount;
+  }
+
   public long spareBytes() {
     return spareBytes;
   }
@@ -190,6 +198,7 @@ public final class Inbox {
     tableBytes = table.heapBytes();
     spareBytes = table.spareBytes();
     rowCount = table.rowCount();
+    schemaCount = table.schemaCount();
     labelCount = table.labelCount();
   }
 
@@ -211,8 +220,21 @@ public final class Inbox {
   }
 
   private void loadDirectly(Slice rows) {
-    RowLoader.loadPart(table, numbers, rows);
-    measure();
+    load(() -> RowLoader.loadPart(table, numbers, rows));
+  }
+
+  /** A load that has failed can neither be undone nor done again. */
+  private void load(Runnable loading) {
+    if (failure == null) {
+      try {
+        loading.run();
+        measure();
+        return;
+      } catch (RuntimeException broken) {
+        failure = broken;
+      }
+    }
+    throw new Invariant.HalfChanged("a write buffer", failure);
   }
 
   private void empty() {
@@ -235,9 +257,9 @@ public final class Inbox {
 
   private void loadUpTo(int position) {
     if (position > loaded) {
-      RowLoader.loadParts(table, numbers, new Slice(array, loaded, position - loaded));
+      var parts = new Slice(array, loaded, position - loaded);
+      load(() -> RowLoader.loadParts(table, numbers, parts));
       loaded = position;
-      measure();
     }
   }
 }

@@ -31,12 +31,18 @@ public final class LocalFiles {
   /** A disk that stalls for less than this costs no replay. */
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  /** Reads that fail further apart than this have met two stalls. */
+  private static final Duration STALL_GAP = Duration.ofMinutes(1);
+
+  /** When the first and the last read of a row failed. */
+  private record Stall(long firstNanos, long lastNanos) {}
+
   private static final class Content {
     final String nameOnDisk;
     final int length;
     volatile @Nullable Slice inHeap;
     volatile int checksum;
-    volatile @Nullable Long stalledSinceNanos;
+    volatile @Nullable Stall stall;
 
     Content(String nameOnDisk, Slice bytes) {
       this.nameOnDisk = nameOnDisk;
@@ -152,14 +158,16 @@ public final class LocalFiles {
       throws IOException {
     try {
       byte[] bytes = disk.readApart(file.nameOnDisk, offset, length);
-      file.stalledSinceNanos = null;
+      file.stall = null;
       return bytes;
     } catch (EOFException unreadable) {
       throw lose(name, unreadable);
     } catch (IOException stall) {
       long now = clockNanos.getAsLong();
-      long since = Objects.requireNonNullElse(file.stalledSinceNanos, now);
-      file.stalledSinceNanos = since;
+      Stall known = file.stall;
+      long since =
+          known == null || now - known.lastNanos > STALL_GAP.toNanos() ? now : known.firstNanos;
+      file.stall = new Stall(since, now);
       if (now - since >= PATIENCE.toNanos()) {
         throw lose(name, stall);
       }

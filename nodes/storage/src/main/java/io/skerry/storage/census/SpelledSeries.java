@@ -29,6 +29,10 @@ final class SpelledSeries {
     if (!sent.equals(metric)) {
       long series = SeriesHashes.ofSeries(keyHash, SeriesHashes.ofName(sent));
       hashes.add(SeriesHashes.spelled(series, Spelling.of(NameKeptApart.spellingOf(metric))));
+      if (!Spelling.isOfLines(spelling)) {
+        // Its sender's buffered rows have the plain name, and would pass for that one's owner.
+        hashes.add(series + UNRECORDED);
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import io.skerry.lsm.Compaction;
 import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.Erasures;
 import io.skerry.lsm.ExpiryOrder;
+import io.skerry.lsm.FileCheck;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.LapseIndex;
 import io.skerry.lsm.MergeChoice;
@@ -26,6 +27,8 @@ import io.skerry.storage.manifest.Purge;
 import io.skerry.storage.manifest.RulePurge;
 import io.skerry.storage.manifest.SharedFiles;
 import io.skerry.storage.services.Services;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -79,6 +82,9 @@ public final class Compactor {
 
     /** The id of the last delete after which voids were looked for. */
     private long voidsSearchedThrough;
+
+    /** The same for the last search that was begun. */
+    private long voidsTriedThrough;
 
     private int failuresForVoids;
   }
@@ -300,6 +306,7 @@ public final class Compactor {
     if (suspect.isEmpty() || reach.pairNanos() == 0) {
       return false;
     }
+    turns.voidsTriedThrough = set.tombstones().appliedThrough();
     running.add(region);
     Erasures erasures = erasures(region, Cutoffs.NONE);
     services
@@ -604,8 +611,13 @@ public final class Compactor {
   private void rest(Checkpointer region, String attempt, Exception failure) {
     services.metrics().storeFailures.increment();
     Turns turns = region.rewriteTurns();
-    if (++turns.failuresForVoids % FAILURES_FOR_VOIDS == 0) {
-      turns.voidsSearchedThrough = region.data().manifest().tombstones().appliedThrough();
+    boolean mayPass =
+        (failure instanceof IOException || failure instanceof UncheckedIOException)
+            && !FileCheck.isDamage(failure);
+    if (!mayPass
+        && turns.voidsSearchedThrough < turns.voidsTriedThrough
+        && ++turns.failuresForVoids % FAILURES_FOR_VOIDS == 0) {
+      turns.voidsSearchedThrough = turns.voidsTriedThrough;
     }
     LOG.warn("region {}: cannot {}: {}", region.region(), attempt, failure.toString());
     if (!region.closed()) {

@@ -154,6 +154,24 @@ class SeriesCensusTest {
   }
 
   @Test
+  void theSenderOfARenamedImportDoesNotTakeThePlainNameFromItsOwner() {
+    start(1 << 20);
+    stored =
+        new Empty() {
+          @Override
+          public Extent seriesBeyond(Extent earlier, long sinceNanos, Consumer<SeriesKey> found) {
+            var key = new SeriesKey();
+            found.accept(key.set("a_b_c_d", new byte[0], 0, 0).spelled(Spelling.NO_LINE));
+            found.accept(key.set("a_b_c_d::a", new byte[0], 0, 0).spelled(Spelling.NO_LINE));
+            return Extent.NOTHING;
+          }
+        };
+    assertThat(count(line("a"))).isZero();
+    send(new SeriesMessage.Learn(line("a"), 0, new long[0]));
+    assertThat(count(line("a_b"))).isZero();
+  }
+
+  @Test
   void millionsOfFieldsAreCountedAndLearnedWhileOtherWritesAreAnswered() {
     start(64 << 20);
     count(rows(1, REGIONS, 1));
