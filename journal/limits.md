@@ -70,6 +70,8 @@ built: it would store some buckets of a histogram without the others.
 
 ## The rules in 0.9.0
 
+0.10.0 passes fewer [spellings](bugs/spellings_of_imports_pass_limit.md) and fewer [rows of unread regions](bugs/unread_region_lifts_series_limit.md) than is said here.
+
 These add to [the manual](../docs/limits.md).
 
 An unnamed token is called `token-` and eight digits of its digest.

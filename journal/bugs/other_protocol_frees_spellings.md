@@ -1,4 +1,6 @@
-# Open: one point of another protocol lets all spellings of a series pass the limit
+# One point of another protocol let all spellings of a series pass the limit
+
+It is [fixed](spellings_of_imports_pass_limit.md) in 0.10.0.
 
 Found while `SeriesCensusTest` was made stricter. A line began a series, and one point of it was imported. On real processes, 30 spellings then passed a limit of 10. It is a case of the script `spellings_of_imports_pass_limit`.
 
