@@ -54,7 +54,7 @@ record StoredSpellings(RegionView view) {
         Selection.of()
             .and(
                 CopiesApart.ofAllCopies(selection).matchers().stream()
-                    .filter(each -> !each.onMetricName())
+                    .filter(each -> !each.onMetricName() && !each.limitsRevision())
                     .toList());
     return named(
         buffers, guard, (buffer, older) -> buffer.namedFor(keys, names::contains, older, guard));

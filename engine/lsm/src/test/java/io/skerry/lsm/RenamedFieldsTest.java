@@ -2,6 +2,8 @@ package io.skerry.lsm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.RevisionMarks;
+import io.skerry.base.bytes.Slice;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Schema;
@@ -41,6 +43,26 @@ final class RenamedFieldsTest {
       batch.row(Schema.ofLine("grid_" + tail, fields), Keys.encode(Map.of()), line, values);
     }
     return Fixtures.buffer(batch.build()).memoryBytes();
+  }
+
+  @Test
+  void aSpellingThatOnlyARevisionHasKeepsItsNameInAReadBelowThatRevision() throws IOException {
+    Slice key = Keys.encode(Map.of("site", "a"));
+    Schema first = Schema.ofLine("grid_power", List.of("max"));
+    BatchBuilder batch = new BatchBuilder();
+    batch.row(first, RevisionMarks.after(key, 1), 1, 111L);
+    batch.row(Schema.ofLine("grid", List.of("power_max")), key, 2, 222L);
+    batch.row(first, key, 2, 111L);
+    Model model = new Model();
+    model.put(Labels.of(Labels.METRIC_NAME, "grid_power_max", "site", "a"), 2, 111L);
+    model.put(Labels.of(Labels.METRIC_NAME, "grid_power_max::grid", "site", "a"), 2, 222L);
+    BufferSnapshot buffer = Fixtures.buffer(batch.build());
+    FileStore store = new Fixtures().start(LsmSettings.defaults());
+    Selection plain = Selection.of(Matcher.upToRevision(0));
+
+    model.check(store.view(List.of(), List.of(buffer), Long.MIN_VALUE, () -> {}), plain);
+    FileInfo file = store.flush(buffer, "file");
+    model.check(store.view(List.of(file), List.of(), Long.MIN_VALUE, () -> {}), plain);
   }
 
   @Test
