@@ -53,12 +53,17 @@ public final class ChangedTimes {
     }
   }
 
+  /** Adds a range with a margin on both sides. */
+  public void add(long minNanos, long maxNanos, long marginNanos) {
+    add(
+        Math.max(minNanos, Long.MIN_VALUE + marginNanos) - marginNanos,
+        Math.min(maxNanos, Long.MAX_VALUE - marginNanos) + marginNanos);
+  }
+
   /** Adds another's ranges, each with a margin on both sides. */
   public void addAll(ChangedTimes others, long marginNanos) {
     for (int range = 0; range < others.size; range++) {
-      add(
-          Math.max(others.minNanos(range), Long.MIN_VALUE + marginNanos) - marginNanos,
-          Math.min(others.maxNanos(range), Long.MAX_VALUE - marginNanos) + marginNanos);
+      add(others.minNanos(range), others.maxNanos(range), marginNanos);
     }
   }
 

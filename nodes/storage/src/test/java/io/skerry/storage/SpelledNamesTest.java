@@ -3,16 +3,22 @@ package io.skerry.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Schema;
+import io.skerry.series.ChangedTimes;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesSnapshot;
+import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RetentionChange;
+import io.skerry.storage.services.StorageSettings;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whichever node leads, and whatever has been flushed, a name stays with its first spelling. */
 class SpelledNamesTest {
-  private final Rig rig = new Rig(1, 1);
+  private Rig rig = new Rig(1, 1);
   private long writes;
 
   @ParameterizedTest
@@ -77,6 +83,34 @@ class SpelledNamesTest {
     } else {
       store.put("cluster/lost/" + file, Slice.EMPTY);
       rig.flush(0);
+    }
+  }
+
+  @Test
+  void cachedResultsHearThatTheFirstSpellingsExpiryRenamesBufferedPoints() {
+    rig = new Rig(1, 1, StorageSettings.defaults());
+    long nowMillis = 1_800_000_000_000L;
+    long day = Duration.ofDays(1).toMillis();
+    long lateNanos = (nowMillis + day) * 1_000_000;
+    write("grid_power", "max", "a");
+    rig.flush(0);
+    write(Schema.ofLine("grid", List.of("power_max")), "a", lateNanos);
+    assertThat(points("s1")).containsKey("grid_power_max::grid at a");
+
+    try (SeriesSnapshot before = rig.pin("s1", 0, false).orElseThrow()) {
+      Retention expired =
+          RetentionChange.period(day)
+              .applyTo(Retention.KEEP_ALL, nowMillis)
+              .advance(day, nowMillis + day);
+      ClusterSettings settings = ClusterSettings.NONE.with(Retention.SETTING, expired);
+      rig.host("s1").post(() -> rig.node("s1").services().removals().update(settings));
+      rig.await("the file to go", () -> rig.manifest(0).files().isEmpty());
+      rig.runMillis(100);
+      assertThat(points("s1")).containsOnlyKeys("grid_power_max at a");
+      try (SeriesSnapshot after = rig.pin("s1", 0, false).orElseThrow()) {
+        ChangedTimes stale = after.version().differenceFrom(before.version(), false).orElseThrow();
+        assertThat(stale.maxNanos(stale.size() - 1)).isGreaterThanOrEqualTo(lateNanos);
+      }
     }
   }
 
@@ -157,9 +191,14 @@ class SpelledNamesTest {
   }
 
   private void write(Schema schema, String site) {
+    write(schema, site, writes + 1);
+  }
+
+  private void write(Schema schema, String site, long nanos) {
+    writes++;
     Object[] values = Collections.nCopies(schema.size(), 1.0).toArray();
     Slice batch =
-        new BatchBuilder().row(schema, Keys.encode(Map.of("site", site)), ++writes, values).build();
+        new BatchBuilder().row(schema, Keys.encode(Map.of("site", site)), nanos, values).build();
     rig.host("g1").post(() -> rig.sender.write(0, batch));
     rig.await("an acknowledgement", () -> rig.sender.acknowledged(0) == writes);
   }

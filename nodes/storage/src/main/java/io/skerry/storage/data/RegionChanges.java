@@ -14,12 +14,13 @@ import io.skerry.series.retention.Rollup;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.RollupProgress;
 import io.skerry.storage.services.Removals;
-import java.util.HashSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Turns everything that changes what a region shows into the times that it touches, for the result
@@ -73,6 +74,9 @@ public final class RegionChanges {
       for (int rule = 0; rule < from.length; rule++) {
         changedUntil(from[rule], to[rule]);
       }
+    } else if (removals.coarsestMillis() > 0) {
+      // An import may have brought buckets before this node heard of their rule.
+      onRowsBetween(Long.MIN_VALUE, Long.MAX_VALUE);
     } else {
       changedUntil(
           Math.min(before.earliestNanos(), cutoffs.earliestNanos()),
@@ -160,8 +164,19 @@ public final class RegionChanges {
   }
 
   void onRowsBetween(long minNanos, long maxNanos) {
-    liveTimes.add(minNanos, maxNanos);
-    log.record(times -> times.add(minNanos, maxNanos));
+    addWritten(minNanos, maxNanos, liveTimes);
+    log.record(times -> addWritten(minNanos, maxNanos, times));
+  }
+
+  /**
+   * A row at a rolled-up time may be of a bucket. That bears on more than its own time, also for a
+   * result whose scan met no rollup.
+   */
+  private void addWritten(long minNanos, long maxNanos, ChangedTimes times) {
+    times.add(minNanos, maxNanos);
+    if (minNanos < removals.rawFromNanos()) {
+      times.add(minNanos, Math.min(maxNanos, removals.rawFromNanos()), reachNanos());
+    }
   }
 
   /** The rows so far end with this entry, so a checkpoint may. */
@@ -203,16 +218,27 @@ public final class RegionChanges {
                   .forEach(
                       deletion -> addRemoved(deletion.minNanos(), deletion.maxNanos(), times)));
     }
-    if (skipsEntries) {
-      log.record(
-          times -> {
-            Set<FileInfo> known = new HashSet<>(before.files());
-            next.files().stream()
-                .filter(file -> !known.contains(file))
+    log.record(
+        times -> {
+          List<FileInfo> added = filesOnlyIn(next, before);
+          if (skipsEntries) {
+            added.stream()
                 .flatMap(file -> file.spans().stream())
-                .forEach(span -> times.add(span.minNanos(), span.maxNanos()));
-          });
-    }
+                .forEach(span -> addWritten(span.minNanos(), span.maxNanos(), times));
+          }
+          // No merge explains these. The leader may know of cutoffs that this node does not.
+          filesOnlyIn(before, next).stream()
+              .filter(
+                  gone ->
+                      added.stream()
+                          .noneMatch(file -> file.overlaps(gone.minNanos(), gone.maxNanos())))
+              .forEach(gone -> addRemoved(gone.minNanos(), gone.maxNanos(), times));
+        });
+  }
+
+  static List<FileInfo> filesOnlyIn(Manifest one, Manifest other) {
+    Set<String> known = other.files().stream().map(FileInfo::name).collect(Collectors.toSet());
+    return one.files().stream().filter(file -> !known.contains(file.name())).toList();
   }
 
   void onUnknownChange() {

@@ -37,6 +37,7 @@ public final class Removals {
   private long rollupsFingerprint;
   private boolean rollupsAreHeld;
   private long coarsestMillis;
+  private long rawFromNanos = Long.MIN_VALUE;
   private LapseIndex lapses = LapseIndex.NONE;
   private int stamp;
   private boolean followersMayAnswer = true;
@@ -53,7 +54,9 @@ public final class Removals {
     pairInterval = Duration.ofMillis(settings.get(ReplicaMarks.INTERVAL));
     deleteReach = DeleteReach.of(settings);
     policy = retention.policy();
-    coarsestMillis = new RolledUpTimes(settings).coarsestMillis();
+    var rolledUp = new RolledUpTimes(settings);
+    coarsestMillis = rolledUp.coarsestMillis();
+    rawFromNanos = rolledUp.latestNanos();
     visible = retention.visible().amongBucketsOf(coarsestMillis);
     purgeable = retention.purgeable().amongBucketsOf(coarsestMillis);
     rollups = new RollupCutoffs(purgeable);
@@ -125,6 +128,11 @@ public final class Removals {
   /** The resolution of the coarsest rollups that files may have, or zero. */
   public long coarsestMillis() {
     return coarsestMillis;
+  }
+
+  /** See {@link RolledUpTimes#latestNanos}. */
+  public long rawFromNanos() {
+    return rawFromNanos;
   }
 
   /** Plans by the retention in force. */

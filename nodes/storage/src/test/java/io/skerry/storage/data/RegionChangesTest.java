@@ -23,7 +23,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RegionChangesTest {
   private static final long HOUR = Duration.ofHours(1).toMillis();
@@ -54,9 +57,10 @@ class RegionChangesTest {
         .containsExactly(List.of(600 * DAY, 970 * DAY - 1));
   }
 
-  /** Raw points replace a bucket once they are as many as it holds. */
-  @Test
-  void aRowAmongRollupsTouchesItsWholeBucket() {
+  /** A result whose scan met no rollup has yet to learn of an imported bucket. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRowAmongRollupsTouchesItsWholeBucket(boolean metRollups) {
     var daily = RollupPeriods.after(DAY, List.of(new RollupPeriods.Kept(DAY, 400 * DAY)));
     retain(Policy.KEEP_ALL.withPeriod(DAY, daily), 1000 * DAY);
     var row = new ByteWriter();
@@ -64,10 +68,11 @@ class RegionChangesTest {
     row.writeLong(Bytes.zigzag((900 * DAY + 12 * HOUR) * MILLI));
 
     List<Long> changed =
-        changedMillis(true, () -> changes.onRows(DeltaRowsWriter.of(row.slice()))).getFirst();
+        changedMillis(metRollups, () -> changes.onRows(DeltaRowsWriter.of(row.slice()))).getFirst();
 
-    assertThat(changed.getFirst()).isBetween(899 * DAY, 900 * DAY);
-    assertThat(changed.getLast()).isBetween(901 * DAY, 902 * DAY);
+    long margin = metRollups ? DAY : 0;
+    assertThat(changed.getFirst()).isBetween(899 * DAY - margin, 900 * DAY);
+    assertThat(changed.getLast()).isBetween(901 * DAY, 902 * DAY + margin);
   }
 
   @Test
@@ -141,6 +146,24 @@ class RegionChangesTest {
         .isEmpty();
     assertThat(
             changedMillis(false, () -> changes.onManifest(Manifest.empty(0), flushed, true, true)))
+        .containsExactly(List.of(HOUR, DAY));
+  }
+
+  @Test
+  void aFileThatGoesWithNoSuccessorTouchesItsTimes() {
+    List<FileInfo.Span> spans = List.of(new FileInfo.Span(HOUR * MILLI, DAY * MILLI));
+    List<Manifest> holders =
+        Stream.of("regions/0/1-1.data", "regions/0/1-2.data")
+            .map(name -> new FileInfo(name, 9, 1, 0, 2, 1, 0, true, DAY * MILLI, spans))
+            .map(file -> new Manifest(0, 2, List.of(file), List.of()))
+            .toList();
+    Manifest first = holders.getFirst();
+
+    assertThat(
+            changedMillis(false, () -> changes.onManifest(first, holders.getLast(), false, true)))
+        .isEmpty();
+    assertThat(
+            changedMillis(false, () -> changes.onManifest(first, Manifest.empty(0), false, true)))
         .containsExactly(List.of(HOUR, DAY));
   }
 
