@@ -58,12 +58,10 @@ public final class WriteContests {
   }
 
   /**
-   * The same pieces, with voids in place of the losers.
-   *
-   * @param withLate whether a sample that came late to a correction is one, as it would be had it
-   *     come in time. It shows only to a reader of that replica
+   * The same pieces, with voids in place of the losers, as their {@link ContestSettlement} stores
+   * them. A sample that came late to a correction is one, as it would be had it come in time.
    */
-  public static List<Piece> decided(List<Piece> pieces, boolean withLate, ScanGuard guard) {
+  public static List<Piece> decided(List<Piece> pieces, ScanGuard guard) {
     if (!areMixed(pieces)) {
       return pieces;
     }
@@ -77,7 +75,7 @@ public final class WriteContests {
                     piece.scan(),
                     piece.handle(),
                     piece.mark(),
-                    contests.surviving(piece, withLate)))
+                    contests.surviving(piece, true)))
         .toList();
   }
 

@@ -39,7 +39,7 @@ final class ChosenParts implements Parts {
     private int countBack(int end) {
       int at = end;
       for (int samples = 0; samples < choice.neighbours() && --at >= 0; ) {
-        samples += held.isStaleMarker(at) ? 0 : 1;
+        samples += held.isStaleMarker(at) || Voids.isAt(held, at) ? 0 : 1;
       }
       return at;
     }

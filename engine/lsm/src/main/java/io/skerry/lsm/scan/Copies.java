@@ -112,10 +112,7 @@ public final class Copies {
 
   /** What is stored under each mark, in the order of rank. The empty one is always there. */
   public NavigableMap<Slice, List<Stretch>> stored() {
-    // An imported void may lie over a correction, and must not uncover a sample that came late to
-    // it.
-    boolean withLate = pieces.stream().anyMatch(piece -> !piece.ordered && !piece.isMarked());
-    return byMark(WriteContests.decided(pieces, withLate, guard));
+    return byMark(WriteContests.decided(pieces, guard));
   }
 
   private static NavigableMap<Slice, List<Stretch>> byMark(List<Piece> pieces) {
@@ -160,7 +157,7 @@ public final class Copies {
    * @param forImport whether its {@link Voids} must suit an import below format level 6
    */
   List<Stretch> ofReplica(Slice mark, boolean forImport) {
-    NavigableMap<Slice, List<Stretch>> copies = byMark(WriteContests.decided(pieces, true, guard));
+    NavigableMap<Slice, List<Stretch>> copies = stored();
     return forImport
         ? WriteContests.forImport(copies, mark, guard)
         : copies.getOrDefault(mark, List.of());

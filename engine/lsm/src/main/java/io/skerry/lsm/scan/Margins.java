@@ -86,7 +86,7 @@ final class Margins {
     column.resolve();
     int samples = 0;
     for (int at = 0; at < column.size(); at++) {
-      samples += column.isStaleMarker(at) ? 0 : 1;
+      samples += column.isStaleMarker(at) || Voids.isAt(column, at) ? 0 : 1;
     }
     return samples;
   }

@@ -7,8 +7,6 @@ import io.skerry.series.Points;
 import io.skerry.series.Selection;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Makes one series of an HA pair's copies, by their timestamps.
@@ -74,13 +72,7 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
     Points unmarked = copies.getFirst();
     Points shown = new Points();
     for (int at = Timelines.firstFrom(unmarked, fromNanos); isUpTo(unmarked, at, toNanos); at++) {
-      for (Points copy : copies) {
-        int found = Timelines.find(copy, unmarked.timestamps()[at]);
-        if (found >= 0 && !Voids.isAt(copy, found)) {
-          shown.addFrom(copy, found);
-          break;
-        }
-      }
+      Corrected.addShown(copies, unmarked.timestamps()[at], shown);
     }
     return shown;
   }
@@ -88,20 +80,26 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
   /** The samples of the copy after the earlier ones that lie in their gaps. */
   private Points fills(List<Points> all, List<Points> earlier, long fromNanos, long toNanos) {
     Points copy = all.get(earlier.size());
-    List<Skew> skews =
-        use.isOfCounters()
-            ? Stream.concat(
-                    earlier.stream(),
-                    all.stream().skip(earlier.getFirst().size() == 0 ? all.size() : earlier.size()))
-                .map(other -> new Skew(this, copy, other))
-                .toList()
-            : List.of();
+    Points judged = copy;
+    List<Skew> skews = new ArrayList<>();
+    if (use.isOfCounters()) {
+      List<Points> senders = new ArrayList<>(all);
+      senders.set(0, earlier.getFirst());
+      judged = Corrected.of(senders, earlier.size()).points();
+      for (int rank = 0; rank < earlier.size(); rank++) {
+        skews.add(new Skew(this, judged, Corrected.of(senders, rank)));
+      }
+    }
     Points fills = new Points();
     int[] next = new int[earlier.size()];
+    int own = Timelines.firstFrom(judged, fromNanos);
     for (int at = Timelines.firstFrom(copy, fromNanos); isUpTo(copy, at, toNanos); at++) {
       long nanos = copy.timestamps()[at];
       boolean shows = !Voids.isAt(copy, at);
-      int value = at;
+      while (own < judged.size() && judged.timestamps()[own] < nanos) {
+        own++;
+      }
+      int value = own;
       for (int rank = 0; shows && rank < next.length; rank++) {
         Points other = earlier.get(rank);
         if (other.size() == 0) {
@@ -117,36 +115,27 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
         }
         shows = fillsGap(copy, at, other, next[rank], interval, rank == 0);
         if (shows && !skews.isEmpty()) {
-          int peak =
-              rank == 0 ? -1 : peakFor(skews.get(rank), copy, at, other, next[rank], interval);
+          Skew skew = skews.get(rank);
+          int peak = rank == 0 ? -1 : peakFor(skew, judged, own, other, next[rank], interval);
           value = peak < 0 ? value : peak;
-          shows =
-              peak >= 0
-                  || !skews.get(rank).fakesReset(at, next[rank])
-                  || (rank == 0 && isBesideCorrection(skews, at, earlier, next[0]));
+          List<Points> between = earlier.subList(1, rank == 0 ? next.length : 1);
+          shows = peak >= 0 || !skew.fakesReset(own, edge -> !isAnyBetween(between, edge, nanos));
         }
       }
       if (shows) {
-        fills.addFrom(copy, value);
+        fills.addFrom(judged, value);
         fills.timestamps()[fills.size() - 1] = nanos;
       }
     }
     return fills;
   }
 
-  /**
-   * Whether a sample is out of order only with the correction of a replica whose clock agrees with
-   * its own. That fall is the correction's.
-   */
-  private static boolean isBesideCorrection(
-      List<Skew> skews, int at, List<Points> earlier, int next) {
-    Points unmarked = earlier.getFirst();
-    int edge = skews.getFirst().isOutOfOrder(at, next - 1, 1) ? next - 1 : next;
-    return IntStream.range(1, skews.size())
+  private static boolean isAnyBetween(List<Points> copies, long oneNanos, long otherNanos) {
+    return copies.stream()
         .anyMatch(
-            rank ->
-                rank != earlier.size()
-                    && skews.get(rank).isRuledOutAt(unmarked.timestamps()[edge], at));
+            copy ->
+                Timelines.firstFrom(copy, Math.min(oneNanos, otherNanos) + 1)
+                    < Timelines.firstFrom(copy, Math.max(oneNanos, otherNanos)));
   }
 
   /** Judges a sample that lies between the other copy's {@code next - 1} and {@code next}. */
@@ -186,13 +175,17 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
           at - Timelines.firstFrom(copy, other.timestamps()[next - 1] + Math.ceilDiv(interval, 2));
     }
     if (isInReach(other, next, nanos)) {
+      if (other.timestamps()[next] == nanos) {
+        // It shows in place of a void, and so lies in no gap.
+        return -1;
+      }
       later = Timelines.firstFrom(copy, other.timestamps()[next] - interval / 2) - 1 - at;
     }
-    int turn = skew.turnBeyond(at, next, -1, earlier);
+    int turn = skew.turnBeyond(at, -1, earlier);
     if (turn >= 0 && later == 0) {
-      return skew.asLastOfGap(turn, at, next);
+      return skew.asLastOfGap(turn, at);
     }
-    return turn >= 0 ? turn : skew.turnBeyond(at, next, 1, later);
+    return turn >= 0 ? turn : skew.turnBeyond(at, 1, later);
   }
 
   private long quickest(List<Points> copies, long nanos) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -30,6 +31,7 @@ final class Skew {
   private final ReplicaChoice choice;
   private final Points copy;
   private final Points shown;
+  private final BitSet corrections;
   private final BitSet resets = new BitSet();
 
   /** Those of the latest gap, by whether their index is odd. All its points ask about them. */
@@ -53,10 +55,12 @@ final class Skew {
   /** A shown point whose value the copy does not pass in the steps where a guess expects it. */
   private record Stray(int index, int firstStep, int lastStep) {}
 
-  Skew(ReplicaChoice choice, Points copy, Points shown) {
+  /** The copy is {@link Corrected} too. */
+  Skew(ReplicaChoice choice, Points copy, Corrected other) {
     this.choice = choice;
     this.copy = copy;
-    this.shown = shown;
+    shown = other.points();
+    corrections = other.corrections();
     for (int at = 1; at < copy.size(); at++) {
       if (copy.kinds()[at] != Points.STRING
           && copy.kinds()[at - 1] != Points.STRING
@@ -66,12 +70,22 @@ final class Skew {
     }
   }
 
+  /** The first shown point after one of the copy's. */
+  private int nextOf(int at) {
+    return Timelines.firstFrom(shown, copy.timestamps()[at]);
+  }
+
   /**
-   * Judges the copy's point that lies between the shown points {@code next - 1} and {@code next}.
+   * Judges a point of the copy that lies in a gap of the shown ones.
+   *
+   * @param adjoins whether no third sender's sample shows between it and a time
    */
-  boolean fakesReset(int at, int next) {
-    return isOutOfOrder(at, next - 1, 1)
-        || (isOutOfOrder(at, next, -1) && !precedesUnseenReset(at, next));
+  boolean fakesReset(int at, LongPredicate adjoins) {
+    int next = nextOf(at);
+    return (isOutOfOrder(at, next - 1, 1) && adjoins.test(shown.timestamps()[next - 1]))
+        || (isOutOfOrder(at, next, -1)
+            && adjoins.test(shown.timestamps()[next])
+            && !precedesUnseenReset(at, next));
   }
 
   /** Whether the shown points fall across the gap, and but for that fit the copy with no skew. */
@@ -92,7 +106,8 @@ final class Skew {
    * @param direction leads from the point out of the gap
    * @param further how many of the gap's points lie that way
    */
-  int turnBeyond(int at, int next, int direction, int further) {
+  int turnBeyond(int at, int direction, int further) {
+    int next = nextOf(at);
     int near = further > SAMPLES ? -1 : placeOf(direction > 0 ? next : next - 1, at);
     if (near < 0) {
       return -1;
@@ -126,7 +141,8 @@ final class Skew {
   }
 
   /** A peak that the next shown point is not below would hide its reset, so the reset shows. */
-  int asLastOfGap(int turn, int at, int next) {
+  int asLastOfGap(int turn, int at) {
+    int next = nextOf(at);
     return resets.get(turn + 1)
             && placeOf(next, at) > turn
             && shown.number(next) >= copy.number(turn)
@@ -157,9 +173,10 @@ final class Skew {
             || neverFallsUntil(shown, edge, -direction, nanos, hadValue));
   }
 
-  boolean isOutOfOrder(int at, int edge, int direction) {
+  private boolean isOutOfOrder(int at, int edge, int direction) {
     int place = placeOf(edge, at);
-    return place < 0 ? fallsAcross(at, edge, direction) : (at <= place) == (direction > 0);
+    return (place < 0 ? fallsAcross(at, edge, direction) : (at <= place) == (direction > 0))
+        && !isCorrectionsFall(at, edge, direction);
   }
 
   /**
@@ -249,12 +266,11 @@ final class Skew {
     return from + (tried % 2 == 0 ? -tried / 2 : (tried + 1) / 2);
   }
 
-  /** Whether a shown point has this time, and all around it fit the copy with no skew. */
-  boolean isRuledOutAt(long nanos, int at) {
-    int edge = Timelines.find(shown, nanos);
-    return edge >= 0
-        && isNumberInReach(
-            shown, nanos < copy.timestamps()[at] ? edge - 1 : edge + 1, copy.timestamps()[at])
+  /** Whether an edge is a correction, and all around it fit the copy with no skew. */
+  private boolean isCorrectionsFall(int at, int edge, int direction) {
+    long nanos = shown.timestamps()[edge];
+    return corrections.get(edge)
+        && isNumberInReach(shown, edge - direction, copy.timestamps()[at])
         && agree(edge, new Guess(nanos, nanos, 0), 0, at);
   }
 
@@ -292,6 +308,7 @@ final class Skew {
       int step = first;
       while (step <= last
           && isNumber(shown, each)
+          && !corrections.get(each)
           && isWatched(step)
           && !Double.isNaN(shown.number(each) + copy.number(step) + copy.number(step + 1))
           && !passes(step, shown.number(each))) {

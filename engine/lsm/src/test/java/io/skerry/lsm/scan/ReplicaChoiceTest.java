@@ -161,6 +161,54 @@ class ReplicaChoiceTest {
     }
   }
 
+  /** Both replicas have each timestamp, so a correction voided a sample of each. */
+  @Test
+  void aVoidOfTheSecondReplicaFakesNoReset() {
+    Points joined =
+        join(
+            Use.COUNTERS,
+            points(IntStream.of(900), at -> 1001 + at),
+            counterWithVoid(every(60, 0, 1800).filter(at -> at < 780 || at > 840), 0, 900),
+            counterWithVoid(every(60, 0, 1800), -120, 900));
+    assertThat(IntStream.range(0, joined.size()).mapToDouble(joined::number)).isSorted();
+  }
+
+  /** A resend by b had replaced the correction, and both missed the scrape before. */
+  @Test
+  void aSampleThatShowsInPlaceOfAVoidIsJudgedAfterARestart() {
+    IntUnaryOperator counter = at -> at < 600 ? 1000 + at : at - 600;
+    Points a = points(every(60, 0, 2400).filter(at -> at != 1140), counter);
+    Points b = points(every(60, 0, 2400).filter(at -> at != 1140), counter);
+    a.values()[Timelines.find(a, 1200 * SECOND)] = ReplicaMarks.VOID_BITS;
+    Points joined = join(Use.COUNTERS, counterWithVoid(IntStream.of(1200), 0, 1200), a, b);
+    assertThat(Arrays.copyOf(joined.values(), joined.size()))
+        .isEqualTo(Arrays.copyOf(b.values(), b.size()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCorrectionThatKeepsTheValueChangesNothingAtAnySkew(boolean voided) {
+    Random random = new Random(1);
+    for (int round = 0; round < 1000; round++) {
+      int skew = random.nextInt(-300, 301);
+      int gapEnd = 3000 + 15 * random.nextInt(1, 20);
+      int resetAt = random.nextInt(2600, gapEnd + 400);
+      IntUnaryOperator counter = second -> second > resetAt ? second - resetAt : 1_000_000 + second;
+      Points a = points(every(15, 0, 6000).filter(at -> at < 3000 || at >= gapEnd), counter);
+      Points b = points(every(15, 20, 5970), at -> counter.applyAsInt(at - skew));
+      Points before = join(Use.COUNTERS, new Points(), a, b);
+      int corrected =
+          random.nextBoolean() ? 2985 - 15 * random.nextInt(3) : gapEnd + 15 * random.nextInt(3);
+      if (voided) {
+        a.values()[Timelines.find(a, corrected * SECOND)] = ReplicaMarks.VOID_BITS;
+      }
+      Points after = join(Use.COUNTERS, points(IntStream.of(corrected), counter), a, b);
+      assertThat(Arrays.copyOf(after.values(), after.size()))
+          .as("skew %d, gap to %d, reset at %d, corrected %d", skew, gapEnd, resetAt, corrected)
+          .isEqualTo(Arrays.copyOf(before.values(), before.size()));
+    }
+  }
+
   private static Points counterWithVoid(IntStream seconds, int skew, int corrected) {
     Points points = points(seconds, at -> 1000 + at - skew);
     int at = Timelines.find(points, corrected * SECOND);
