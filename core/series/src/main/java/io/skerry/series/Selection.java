@@ -58,6 +58,8 @@ public record Selection(
      * rate} does.
      */
     COUNTER_INSTANTS,
+    /** It wants an end, an extreme or the mean of each window, for such a subquery. */
+    COUNTER_WINDOWS,
     /** It follows values through time. */
     TRENDS,
     /** It adds them up, or counts them. */
@@ -71,7 +73,10 @@ public record Selection(
     RESTORE;
 
     public boolean isOfCounters() {
-      return this == COUNTERS || this == REMOTE_COUNTERS || this == COUNTER_INSTANTS;
+      return this == COUNTERS
+          || this == REMOTE_COUNTERS
+          || this == COUNTER_INSTANTS
+          || this == COUNTER_WINDOWS;
     }
 
     public boolean isOfInstants() {

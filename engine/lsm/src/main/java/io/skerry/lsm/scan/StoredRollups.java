@@ -55,6 +55,7 @@ final class StoredRollups {
       case POINTS, REMOVAL, REMOTE_READ, REMOTE_COUNTERS, INSTANTS, COUNTER_INSTANTS, TRENDS ->
           EnumSet.of(Column.LAST);
       case COUNTERS -> EnumSet.of(Column.LAST, Column.FALLS);
+      case COUNTER_WINDOWS -> EnumSet.of(Column.LAST, Column.SUM, Column.MIN, Column.MAX);
       case RESTORE -> EnumSet.allOf(Column.class);
       case SUMS -> EnumSet.of(Column.SUM);
       case MINIMA -> EnumSet.of(Column.MIN);

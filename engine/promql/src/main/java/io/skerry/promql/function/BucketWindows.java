@@ -234,6 +234,7 @@ public final class BucketWindows {
           REMOTE_COUNTERS,
           INSTANTS,
           COUNTER_INSTANTS,
+          COUNTER_WINDOWS,
           COUNTERS,
           TRENDS ->
           addEnds(function, bucket, first, last);

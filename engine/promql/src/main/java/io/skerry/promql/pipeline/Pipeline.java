@@ -13,8 +13,12 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** What is done to each selected series, and what is sent back. Travels to storage nodes. */
-public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
+/**
+ * What is done to each selected series, and what is sent back. Travels to storage nodes.
+ *
+ * @param feedsCounter whether it lies beneath a subquery that a function takes for a counter
+ */
+public record Pipeline(RangeCall source, List<Stage> stages, Output output, boolean feedsCounter) {
   /** What a pipeline yields. */
   public sealed interface Output {
     default Output withScalars(UnaryOperator<Scalars> change) {
@@ -45,20 +49,28 @@ public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
   public record KeptAsPartner() implements Output {}
 
   public static Pipeline of(RangeCall source) {
-    return new Pipeline(source, List.of(), new EachSeries());
+    return new Pipeline(source, List.of(), new EachSeries(), false);
+  }
+
+  public Pipeline with(RangeCall newSource, List<Stage> newStages, Output newOutput) {
+    return new Pipeline(newSource, newStages, newOutput, feedsCounter);
+  }
+
+  public Pipeline feedingCounter(boolean feeds) {
+    return new Pipeline(source, stages, output, feeds);
   }
 
   public Pipeline then(Stage stage) {
-    return new Pipeline(source, Stream.concat(stages.stream(), Stream.of(stage)).toList(), output);
+    return with(source, Stream.concat(stages.stream(), Stream.of(stage)).toList(), output);
   }
 
   public Pipeline yielding(Output newOutput) {
-    return new Pipeline(source, stages, newOutput);
+    return with(source, stages, newOutput);
   }
 
   /** The same, for a task in which so many other pipelines come before those of its query. */
   public Pipeline after(int others) {
-    return new Pipeline(source, stages.stream().map(stage -> stage.after(others)).toList(), output);
+    return with(source, stages.stream().map(stage -> stage.after(others)).toList(), output);
   }
 
   /** Whether it has a {@link Stage.Joined}, and so may yield a series in pieces. */
@@ -78,12 +90,22 @@ public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
               ? Selection.Use.REMOTE_COUNTERS
               : Selection.Use.POINTS;
     }
-    return source.function() == RangeFunction.LATEST
-            && !stages.isEmpty()
-            && stages.getFirst() instanceof Stage.OverSubquery subquery
-            && subquery.call().function().use().isOfCounters()
-        ? Selection.Use.COUNTER_INSTANTS
-        : source.function().use();
+    return switch (source.function()) {
+      case LATEST ->
+          feedsCounter || beginsWithCounter()
+              ? Selection.Use.COUNTER_INSTANTS
+              : Selection.Use.INSTANTS;
+      case FIRST_OVER_TIME, LAST_OVER_TIME, MIN_OVER_TIME, MAX_OVER_TIME, AVG_OVER_TIME ->
+          feedsCounter ? Selection.Use.COUNTER_WINDOWS : source.function().use();
+      default -> source.function().use();
+    };
+  }
+
+  /** A gateway of 0.9.0 does not say what a pipeline feeds. */
+  private boolean beginsWithCounter() {
+    return !stages.isEmpty()
+        && stages.getFirst() instanceof Stage.OverSubquery subquery
+        && subquery.call().function().use().isOfCounters();
   }
 
   /** Adds to a selection of its series and times what it needs of their points. */

@@ -57,7 +57,7 @@ public record StepRange(int from, int to) {
         partners.accept(needed, stages[index].partner().getAsInt());
       }
     }
-    return new Pipeline(
+    return pipeline.with(
         needed.of(pipeline.source()), List.of(stages), pipeline.output().withScalars(this::of));
   }
 

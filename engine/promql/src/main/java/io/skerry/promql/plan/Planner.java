@@ -31,6 +31,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -62,6 +63,9 @@ public final class Planner {
   private final CarriedFilters filters;
   private final JoinPlanner joins;
   private int sentValues;
+
+  /** Whether what is being planned {@linkplain Pipeline#feedsCounter feeds a counter}. */
+  private boolean feedsCounter;
 
   /** It adds to the fragments what must be fetched, in the order of {@link Run#outputs}. */
   public Planner(
@@ -127,9 +131,22 @@ public final class Planner {
     for (Lookbacks.Rule part : divide(selector)) {
       parts.add(
           new VectorPlan.Pushed(
-              new Fragment(part.matchers(), Pipeline.of(source.apply(part.millis())))));
+              new Fragment(part.matchers(), pipelineOf(source.apply(part.millis())))));
     }
     return parts.size() == 1 ? parts.getFirst() : new VectorPlan.Parts(parts);
+  }
+
+  Pipeline pipelineOf(RangeCall source) {
+    return Pipeline.of(source).feedingCounter(feedsCounter);
+  }
+
+  /** Plans the inner expression of a subquery, to which a function is applied. */
+  VectorPlan beneath(RangeFunction function, Supplier<VectorPlan> inner) {
+    boolean outer = feedsCounter;
+    feedsCounter |= function.use().isOfCounters();
+    VectorPlan plan = inner.get();
+    feedsCounter = outer;
+    return plan;
   }
 
   PushDown pushDown() {

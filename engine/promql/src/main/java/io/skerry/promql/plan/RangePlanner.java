@@ -53,7 +53,7 @@ final class RangePlanner {
     if (range instanceof Expr.Subquery subquery) {
       Grid ends = subquery.shift().apply(times);
       Grid inner = innerTimes(subquery, ends);
-      VectorPlan input = innerPlan(subquery, inner);
+      VectorPlan input = planner.beneath(function, () -> innerPlan(subquery, inner));
       boolean joinsMetrics =
           input instanceof VectorPlan.Pushed(Fragment fragment) && fragment.namesMayCollide();
       return planner.addStage(
@@ -78,7 +78,7 @@ final class RangePlanner {
     BiFunction<Scalars, Scalars, RangeCall> bind =
         (a, b) -> new RangeCall(function, times, ends, selector.rangeMillis(), a, b);
     if (planner.takeForSending(first, second)) {
-      var pipeline = Pipeline.of(bind.apply(first.requireKnown(), second.requireKnown()));
+      var pipeline = planner.pipelineOf(bind.apply(first.requireKnown(), second.requireKnown()));
       return new VectorPlan.Pushed(new Fragment(selector.selector().matchers(), pipeline));
     }
     int output =

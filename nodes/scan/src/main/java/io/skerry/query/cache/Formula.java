@@ -42,7 +42,7 @@ record Formula(Evaluate task, int fragment) {
       stages.replaceAll(stage -> stage.after(shifts.getOrDefault(stage.partner().orElse(-1), 0)));
       Filter whole = formula.task.filters().get(formula.fragment);
       filters.add(whole.between(cut.source().minNanos(), cut.source().maxNanos()));
-      pipelines.add(new Pipeline(cut.source(), stages, cut.output()));
+      pipelines.add(cut.with(cut.source(), stages, cut.output()));
       origins.add(formula.fragment);
       return origins.size() - 1;
     }
@@ -153,7 +153,7 @@ record Formula(Evaluate task, int fragment) {
   private static Pipeline shapeOf(Pipeline pipeline, UnaryOperator<Scalars> constants) {
     List<Stage> stages = new ArrayList<>(pipeline.stages());
     stages.replaceAll(stage -> shapeOf(stage, constants));
-    return new Pipeline(
+    return pipeline.with(
         shapeOf(pipeline.source(), constants), stages, pipeline.output().withScalars(constants));
   }
 
