@@ -7,6 +7,8 @@ import io.skerry.series.Points;
 import io.skerry.series.Selection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Makes one series of an HA pair's copies, by their timestamps.
@@ -72,7 +74,13 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
     Points unmarked = copies.getFirst();
     Points shown = new Points();
     for (int at = Timelines.firstFrom(unmarked, fromNanos); isUpTo(unmarked, at, toNanos); at++) {
-      Corrected.addShown(copies, unmarked.timestamps()[at], shown);
+      for (Points copy : copies) {
+        int found = Timelines.find(copy, unmarked.timestamps()[at]);
+        if (found >= 0 && !Voids.isAt(copy, found)) {
+          shown.addFrom(copy, found);
+          break;
+        }
+      }
     }
     return shown;
   }
@@ -80,23 +88,22 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
   /** The samples of the copy after the earlier ones that lie in their gaps. */
   private Points fills(List<Points> all, List<Points> earlier, long fromNanos, long toNanos) {
     Points copy = all.get(earlier.size());
-    Points judged = copy;
-    List<Skew> skews = new ArrayList<>();
-    if (use.isOfCounters()) {
-      List<Points> senders = new ArrayList<>(all);
-      senders.set(0, earlier.getFirst());
-      judged = Corrected.of(senders, earlier.size()).points();
-      for (int rank = 0; rank < earlier.size(); rank++) {
-        skews.add(new Skew(this, judged, Corrected.of(senders, rank)));
-      }
-    }
+    Points valued = use.isOfCounters() ? Voids.leftOut(copy) : copy;
+    List<Skew> skews =
+        use.isOfCounters()
+            ? Stream.concat(
+                    earlier.stream(),
+                    all.stream().skip(earlier.getFirst().size() == 0 ? all.size() : earlier.size()))
+                .map(other -> new Skew(this, valued, other))
+                .toList()
+            : List.of();
     Points fills = new Points();
     int[] next = new int[earlier.size()];
-    int own = Timelines.firstFrom(judged, fromNanos);
+    int own = Timelines.firstFrom(valued, fromNanos);
     for (int at = Timelines.firstFrom(copy, fromNanos); isUpTo(copy, at, toNanos); at++) {
       long nanos = copy.timestamps()[at];
       boolean shows = !Voids.isAt(copy, at);
-      while (own < judged.size() && judged.timestamps()[own] < nanos) {
+      while (own < valued.size() && valued.timestamps()[own] < nanos) {
         own++;
       }
       int value = own;
@@ -116,26 +123,30 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
         shows = fillsGap(copy, at, other, next[rank], interval, rank == 0);
         if (shows && !skews.isEmpty()) {
           Skew skew = skews.get(rank);
-          int peak = rank == 0 ? -1 : peakFor(skew, judged, own, other, next[rank], interval);
+          int peak = rank == 0 ? -1 : peakFor(skew, valued, own, other, next[rank], interval);
           value = peak < 0 ? value : peak;
-          List<Points> between = earlier.subList(1, rank == 0 ? next.length : 1);
-          shows = peak >= 0 || !skew.fakesReset(own, edge -> !isAnyBetween(between, edge, nanos));
+          shows =
+              peak >= 0
+                  || !skew.fakesReset(own)
+                  || (rank == 0 && isBesideCorrection(skews, own, earlier.size()));
         }
       }
       if (shows) {
-        fills.addFrom(judged, value);
+        fills.addFrom(valued, value);
         fills.timestamps()[fills.size() - 1] = nanos;
       }
     }
     return fills;
   }
 
-  private static boolean isAnyBetween(List<Points> copies, long oneNanos, long otherNanos) {
-    return copies.stream()
-        .anyMatch(
-            copy ->
-                Timelines.firstFrom(copy, Math.min(oneNanos, otherNanos) + 1)
-                    < Timelines.firstFrom(copy, Math.max(oneNanos, otherNanos)));
+  /**
+   * Whether a sample is out of order only with the correction of a replica whose clock agrees with
+   * its own. That fall is the correction's.
+   */
+  private static boolean isBesideCorrection(List<Skew> skews, int at, int ownRank) {
+    long nanos = skews.getFirst().timeOutOfOrderWith(at);
+    return IntStream.range(1, skews.size())
+        .anyMatch(rank -> rank != ownRank && skews.get(rank).isRuledOutAt(nanos, at));
   }
 
   /** Judges a sample that lies between the other copy's {@code next - 1} and {@code next}. */

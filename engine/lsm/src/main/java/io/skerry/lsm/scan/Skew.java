@@ -8,12 +8,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
  * Tells a counter's reset from replicas' clocks that are many intervals apart. A gauge can look the
  * same, so this is only for a reader that asks for counters.
+ *
+ * <p>It judges by values, so it leaves {@link Voids} out, as if those scrapes had been missed.
  */
 final class Skew {
   /** The most that clocks are taken to differ by, so that a read of a fast series holds little. */
@@ -31,11 +32,14 @@ final class Skew {
   private final ReplicaChoice choice;
   private final Points copy;
   private final Points shown;
-  private final BitSet corrections;
+  private final Points shownOrVoid;
   private final BitSet resets = new BitSet();
 
   /** Those of the latest gap, by whether their index is odd. All its points ask about them. */
   private final Edge[] edges = {new Edge(-2), new Edge(-1)};
+
+  private int lastAsked = -1;
+  private int nextOfLast;
 
   /** What is known of a shown point's place among the copy's. */
   private static final class Edge {
@@ -55,12 +59,12 @@ final class Skew {
   /** A shown point whose value the copy does not pass in the steps where a guess expects it. */
   private record Stray(int index, int firstStep, int lastStep) {}
 
-  /** The copy is {@link Corrected} too. */
-  Skew(ReplicaChoice choice, Points copy, Corrected other) {
+  /** The copy has no voids. */
+  Skew(ReplicaChoice choice, Points copy, Points other) {
     this.choice = choice;
     this.copy = copy;
-    shown = other.points();
-    corrections = other.corrections();
+    shown = Voids.leftOut(other);
+    shownOrVoid = other;
     for (int at = 1; at < copy.size(); at++) {
       if (copy.kinds()[at] != Points.STRING
           && copy.kinds()[at - 1] != Points.STRING
@@ -70,22 +74,20 @@ final class Skew {
     }
   }
 
-  /** The first shown point after one of the copy's. */
+  /** The first shown point after one of the copy's, which is mostly asked for several times. */
   private int nextOf(int at) {
-    return Timelines.firstFrom(shown, copy.timestamps()[at]);
+    if (at != lastAsked) {
+      lastAsked = at;
+      nextOfLast = Timelines.firstFrom(shown, copy.timestamps()[at]);
+    }
+    return nextOfLast;
   }
 
-  /**
-   * Judges a point of the copy that lies in a gap of the shown ones.
-   *
-   * @param adjoins whether no third sender's sample shows between it and a time
-   */
-  boolean fakesReset(int at, LongPredicate adjoins) {
+  /** Judges a point of the copy that lies in a gap of the shown ones. */
+  boolean fakesReset(int at) {
     int next = nextOf(at);
-    return (isOutOfOrder(at, next - 1, 1) && adjoins.test(shown.timestamps()[next - 1]))
-        || (isOutOfOrder(at, next, -1)
-            && adjoins.test(shown.timestamps()[next])
-            && !precedesUnseenReset(at, next));
+    return isOutOfOrder(at, next - 1, 1)
+        || (isOutOfOrder(at, next, -1) && !precedesUnseenReset(at, next));
   }
 
   /** Whether the shown points fall across the gap, and but for that fit the copy with no skew. */
@@ -173,10 +175,15 @@ final class Skew {
             || neverFallsUntil(shown, edge, -direction, nanos, hadValue));
   }
 
+  /** That of the shown point beside which one of the copy's {@link #fakesReset}. */
+  long timeOutOfOrderWith(int at) {
+    int next = nextOf(at);
+    return shown.timestamps()[isOutOfOrder(at, next - 1, 1) ? next - 1 : next];
+  }
+
   private boolean isOutOfOrder(int at, int edge, int direction) {
     int place = placeOf(edge, at);
-    return (place < 0 ? fallsAcross(at, edge, direction) : (at <= place) == (direction > 0))
-        && !isCorrectionsFall(at, edge, direction);
+    return place < 0 ? fallsAcross(at, edge, direction) : (at <= place) == (direction > 0);
   }
 
   /**
@@ -266,12 +273,19 @@ final class Skew {
     return from + (tried % 2 == 0 ? -tried / 2 : (tried + 1) / 2);
   }
 
-  /** Whether an edge is a correction, and all around it fit the copy with no skew. */
-  private boolean isCorrectionsFall(int at, int edge, int direction) {
-    long nanos = shown.timestamps()[edge];
-    return corrections.get(edge)
-        && isNumberInReach(shown, edge - direction, copy.timestamps()[at])
-        && agree(edge, new Guess(nanos, nanos, 0), 0, at);
+  /** Whether a shown point has this time, and all around it fit the copy with no skew. */
+  boolean isRuledOutAt(long nanos, int at) {
+    boolean isBefore = nanos < copy.timestamps()[at];
+    int witness =
+        isBefore ? Timelines.firstFrom(shown, nanos) - 1 : Timelines.firstFrom(shown, nanos + 1);
+    if (Timelines.find(shownOrVoid, nanos) < 0
+        || !isNumberInReach(shown, witness, copy.timestamps()[at])) {
+      return false;
+    }
+    int found = Timelines.find(shown, nanos);
+    int edge = found >= 0 ? found : witness;
+    long edgeNanos = shown.timestamps()[edge];
+    return agree(edge, new Guess(edgeNanos, edgeNanos, 0), 0, at);
   }
 
   private boolean agreeWithoutSkew(int edge, int at) {
@@ -308,7 +322,6 @@ final class Skew {
       int step = first;
       while (step <= last
           && isNumber(shown, each)
-          && !corrections.get(each)
           && isWatched(step)
           && !Double.isNaN(shown.number(each) + copy.number(step) + copy.number(step + 1))
           && !passes(step, shown.number(each))) {
