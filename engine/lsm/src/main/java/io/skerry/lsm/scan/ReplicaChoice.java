@@ -7,8 +7,6 @@ import io.skerry.series.Points;
 import io.skerry.series.Selection;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Makes one series of an HA pair's copies, by their timestamps.
@@ -91,11 +89,7 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
     Points valued = use.isOfCounters() ? Voids.leftOut(copy) : copy;
     List<Skew> skews =
         use.isOfCounters()
-            ? Stream.concat(
-                    earlier.stream(),
-                    all.stream().skip(earlier.getFirst().size() == 0 ? all.size() : earlier.size()))
-                .map(other -> new Skew(this, valued, other))
-                .toList()
+            ? earlier.stream().map(other -> new Skew(this, valued, other)).toList()
             : List.of();
     Points fills = new Points();
     int[] next = new int[earlier.size()];
@@ -106,7 +100,6 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
       while (own < valued.size() && valued.timestamps()[own] < nanos) {
         own++;
       }
-      int value = own;
       for (int rank = 0; shows && rank < next.length; rank++) {
         Points other = earlier.get(rank);
         if (other.size() == 0) {
@@ -122,31 +115,14 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
         }
         shows = fillsGap(copy, at, other, next[rank], interval, rank == 0);
         if (shows && !skews.isEmpty()) {
-          Skew skew = skews.get(rank);
-          int peak = rank == 0 ? -1 : peakFor(skew, valued, own, other, next[rank], interval);
-          value = peak < 0 ? value : peak;
-          shows =
-              peak >= 0
-                  || !skew.fakesReset(own)
-                  || (rank == 0 && isBesideCorrection(skews, own, earlier.size()));
+          shows = !skews.get(rank).fakesReset(own);
         }
       }
       if (shows) {
-        fills.addFrom(valued, value);
-        fills.timestamps()[fills.size() - 1] = nanos;
+        fills.addFrom(copy, at);
       }
     }
     return fills;
-  }
-
-  /**
-   * Whether a sample is out of order only with the correction of a replica whose clock agrees with
-   * its own. That fall is the correction's.
-   */
-  private static boolean isBesideCorrection(List<Skew> skews, int at, int ownRank) {
-    long nanos = skews.getFirst().timeOutOfOrderWith(at);
-    return IntStream.range(1, skews.size())
-        .anyMatch(rank -> rank != ownRank && skews.get(rank).isRuledOutAt(nanos, at));
   }
 
   /** Judges a sample that lies between the other copy's {@code next - 1} and {@code next}. */
@@ -174,29 +150,6 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
     long toEnd = distance(other, next + 1, nanos);
     return 2 * (distance(other, next - 1, nanos) + toEnd) <= 5 * interval
         && 2 * (distance(copy, at + 2, nanos) - toEnd) > interval;
-  }
-
-  /** The {@link Skew#turnBeyond} at either end of a sample's gap, or -1. */
-  private int peakFor(Skew skew, Points copy, int at, Points other, int next, long interval) {
-    long nanos = copy.timestamps()[at];
-    int earlier = Integer.MAX_VALUE;
-    int later = Integer.MAX_VALUE;
-    if (isInReach(other, next - 1, nanos)) {
-      earlier =
-          at - Timelines.firstFrom(copy, other.timestamps()[next - 1] + Math.ceilDiv(interval, 2));
-    }
-    if (isInReach(other, next, nanos)) {
-      if (other.timestamps()[next] == nanos) {
-        // It shows in place of a void, and so lies in no gap.
-        return -1;
-      }
-      later = Timelines.firstFrom(copy, other.timestamps()[next] - interval / 2) - 1 - at;
-    }
-    int turn = skew.turnBeyond(at, -1, earlier);
-    if (turn >= 0 && later == 0) {
-      return skew.asLastOfGap(turn, at);
-    }
-    return turn >= 0 ? turn : skew.turnBeyond(at, 1, later);
   }
 
   private long quickest(List<Points> copies, long nanos) {
