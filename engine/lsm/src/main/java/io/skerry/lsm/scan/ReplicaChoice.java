@@ -72,13 +72,7 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
     Points unmarked = copies.getFirst();
     Points shown = new Points();
     for (int at = Timelines.firstFrom(unmarked, fromNanos); isUpTo(unmarked, at, toNanos); at++) {
-      for (Points copy : copies) {
-        int found = Timelines.find(copy, unmarked.timestamps()[at]);
-        if (found >= 0 && !Voids.isAt(copy, found)) {
-          shown.addFrom(copy, found);
-          break;
-        }
-      }
+      Corrected.addShown(copies, unmarked.timestamps()[at], shown);
     }
     return shown;
   }
@@ -86,20 +80,26 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
   /** The samples of the copy after the earlier ones that lie in their gaps. */
   private Points fills(List<Points> all, List<Points> earlier, long fromNanos, long toNanos) {
     Points copy = all.get(earlier.size());
-    Points valued = use.isOfCounters() ? Voids.leftOut(copy) : copy;
-    List<Skew> skews =
-        use.isOfCounters()
-            ? earlier.stream().map(other -> new Skew(this, valued, other)).toList()
-            : List.of();
+    Points judged = copy;
+    List<Skew> skews = new ArrayList<>();
+    if (use.isOfCounters()) {
+      List<Points> senders = new ArrayList<>(all);
+      senders.set(0, earlier.getFirst());
+      judged = Corrected.of(senders, earlier.size()).points();
+      for (int rank = 0; rank < earlier.size(); rank++) {
+        skews.add(new Skew(this, judged, Corrected.of(senders, rank)));
+      }
+    }
     Points fills = new Points();
     int[] next = new int[earlier.size()];
-    int own = Timelines.firstFrom(valued, fromNanos);
+    int own = Timelines.firstFrom(judged, fromNanos);
     for (int at = Timelines.firstFrom(copy, fromNanos); isUpTo(copy, at, toNanos); at++) {
       long nanos = copy.timestamps()[at];
       boolean shows = !Voids.isAt(copy, at);
-      while (own < valued.size() && valued.timestamps()[own] < nanos) {
+      while (own < judged.size() && judged.timestamps()[own] < nanos) {
         own++;
       }
+      int value = own;
       for (int rank = 0; shows && rank < next.length; rank++) {
         Points other = earlier.get(rank);
         if (other.size() == 0) {
@@ -115,14 +115,27 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
         }
         shows = fillsGap(copy, at, other, next[rank], interval, rank == 0);
         if (shows && !skews.isEmpty()) {
-          shows = !skews.get(rank).fakesReset(own);
+          Skew skew = skews.get(rank);
+          int peak = rank == 0 ? -1 : peakFor(skew, judged, own, other, next[rank], interval);
+          value = peak < 0 ? value : peak;
+          List<Points> between = earlier.subList(1, rank == 0 ? next.length : 1);
+          shows = peak >= 0 || !skew.fakesReset(own, edge -> !isAnyBetween(between, edge, nanos));
         }
       }
       if (shows) {
-        fills.addFrom(copy, at);
+        fills.addFrom(judged, value);
+        fills.timestamps()[fills.size() - 1] = nanos;
       }
     }
     return fills;
+  }
+
+  private static boolean isAnyBetween(List<Points> copies, long oneNanos, long otherNanos) {
+    return copies.stream()
+        .anyMatch(
+            copy ->
+                Timelines.firstFrom(copy, Math.min(oneNanos, otherNanos) + 1)
+                    < Timelines.firstFrom(copy, Math.max(oneNanos, otherNanos)));
   }
 
   /** Judges a sample that lies between the other copy's {@code next - 1} and {@code next}. */
@@ -150,6 +163,29 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
     long toEnd = distance(other, next + 1, nanos);
     return 2 * (distance(other, next - 1, nanos) + toEnd) <= 5 * interval
         && 2 * (distance(copy, at + 2, nanos) - toEnd) > interval;
+  }
+
+  /** The {@link Skew#turnBeyond} at either end of a sample's gap, or -1. */
+  private int peakFor(Skew skew, Points copy, int at, Points other, int next, long interval) {
+    long nanos = copy.timestamps()[at];
+    int earlier = Integer.MAX_VALUE;
+    int later = Integer.MAX_VALUE;
+    if (isInReach(other, next - 1, nanos)) {
+      earlier =
+          at - Timelines.firstFrom(copy, other.timestamps()[next - 1] + Math.ceilDiv(interval, 2));
+    }
+    if (isInReach(other, next, nanos)) {
+      if (other.timestamps()[next] == nanos) {
+        // It shows in place of a void, and so lies in no gap.
+        return -1;
+      }
+      later = Timelines.firstFrom(copy, other.timestamps()[next] - interval / 2) - 1 - at;
+    }
+    int turn = skew.turnBeyond(at, -1, earlier);
+    if (turn >= 0 && later == 0) {
+      return skew.asLastOfGap(turn, at);
+    }
+    return turn >= 0 ? turn : skew.turnBeyond(at, 1, later);
   }
 
   private long quickest(List<Points> copies, long nanos) {

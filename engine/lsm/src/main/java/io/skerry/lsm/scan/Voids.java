@@ -26,10 +26,6 @@ public final class Voids {
     return copy.numbers()[at] == ReplicaMarks.VOID_BITS && copy.tags()[at] == Values.DOUBLE;
   }
 
-  static Points leftOut(Points copy) {
-    return Timelines.only(copy, at -> !isAt(copy, at));
-  }
-
   /** Puts voids in place of some of a column's points from an index on. */
   public static void put(Column points, int from, LongPredicate isVoided) {
     for (int at = from; at < points.size(); at++) {
