@@ -1,6 +1,6 @@
 # A delete without an id runs once
 
-Supersedes what [changes-run-once.md](changes-run-once.md) and [order-of-changes.md](order-of-changes.md) say of such deletes.
+Supersedes what [changes-run-once.md](changes-run-once.md) and [order-of-changes.md](order-of-changes.md) say of such deletes. [deletes-in-the-audit.md](deletes-in-the-audit.md) supersedes its limits and its drawn ids.
 
 ## The problem
 

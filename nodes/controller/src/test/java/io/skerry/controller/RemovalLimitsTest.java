@@ -3,9 +3,6 @@ package io.skerry.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.cluster.FormatLevel;
-import io.skerry.base.cluster.Setting;
-import io.skerry.base.cluster.SettingsStore;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.controller.process.ControllerSettings;
@@ -18,7 +15,6 @@ import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.RetentionGaps;
 import io.skerry.series.retention.Selector;
 import io.skerry.testkit.SimHost;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -117,19 +113,6 @@ class RemovalLimitsTest {
     cluster.run(millis);
     return threads.getCurrentThreadAllocatedBytes() - before;
   }
-
-  @Test
-  void theFinalizeStartsTheTimeOfEarlierRequestIds() throws IOException {
-    Setting<Calls> calls =
-        Setting.of("calls", Calls.class, new Calls(List.of(), List.of(7L), List.of()));
-    SettingsStore.update(cluster.world.store(), old -> old.with(calls, calls.fallback()));
-    cluster.call(AdminRequest.Configure.of(FormatLevel.SETTING, 5));
-    assertThat(SettingsStore.load(cluster.world.store()).get(calls).keyHours()).hasSize(1);
-  }
-
-  record Caller(long process, long floor, List<Long> numbers) {}
-
-  record Calls(List<Caller> callers, List<Long> requestKeys, List<Long> keyHours) {}
 
   private Retention retention() {
     return cluster.gateway.settings().get(Retention.SETTING);

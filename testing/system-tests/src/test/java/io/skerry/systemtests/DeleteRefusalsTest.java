@@ -90,6 +90,25 @@ class DeleteRefusalsTest {
   }
 
   @Test
+  void aLateCopyOfTheCommandsSecondRunTakesNothing() throws Exception {
+    write("held v=1");
+    skerry("--match=held_v");
+    for (boolean isTakenMeanwhile : List.of(false, true)) {
+      write("held v=2");
+      Matcher offered = Pattern.compile("follows:\\d+").matcher(delete("held_v", "").body());
+      assertThat(offered.find()).isTrue();
+      if (isTakenMeanwhile) {
+        skerry("--match={__name__=~'held_.'}");
+      }
+      skerry("--match=held_v");
+      write("held v=3");
+      assertThat(delete("held_v", "&request_id=" + offered.group()).statusCode())
+          .isEqualTo(isTakenMeanwhile ? 409 : 204);
+      assertThat(values("held_v")).containsExactly(3L);
+    }
+  }
+
+  @Test
   void soDoesAnInfluxDbDelete() throws Exception {
     String body = "{\"start\":\"1970-01-01T00:00:00Z\",\"stop\":\"2100-01-01T00:00:00Z\"}";
     write("influx,db=twice v=1");

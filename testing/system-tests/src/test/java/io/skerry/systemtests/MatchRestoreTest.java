@@ -9,6 +9,7 @@ import io.skerry.systemtests.harness.Programs;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +87,22 @@ class MatchRestoreTest {
         .hasMessageContaining("select only what is gone");
     restore("m_fine", HOUR + 700, HOUR + 1_400);
     assertSumsAreWhole();
+  }
+
+  @Test
+  void aVoidInTheBackupReplacesNoLaterCorrection() throws Exception {
+    String overwritten =
+        "{\"metric\":{\"__name__\":\"p_v\"},\"values\":[{\"overwritten\":true}],\"timestamps\":[%d000]}"
+            .formatted(start + 60);
+    Path lines = Files.writeString(Path.of(backups + ".jsonl"), overwritten);
+    Programs.run(Programs.skerry(), "import", lines.toString(), "--url=" + cluster.url());
+    write(line("p,replica=a v=2", 60) + line("p,replica=a v=2", 120));
+    backUp();
+    write(line("p v=77", 60));
+    delete("p_v{replica='a'}", 0, END);
+    restore("p_v", 0, END);
+    assertThat(value("p_v", 60)).isEqualTo(77);
+    assertThat(value("p_v", 120)).isEqualTo(2);
   }
 
   private void assertSumsAreWhole() throws IOException {

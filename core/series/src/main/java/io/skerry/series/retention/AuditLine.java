@@ -32,6 +32,7 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
    * @param salt keeps one table of digests from serving for every cluster
    * @param doubtful what an InfluxDB delete may have meant besides. The cluster had no such point,
    *     or the delete would have been refused, but a backup may
+   * @param requestKeys the {@linkplain Deletion#requestKey keys} by which a later copy is known
    */
   public record Masked(
       String salt,
@@ -40,13 +41,15 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
       long maxNanos,
       @Since(5) boolean takesWholeBuckets,
       @Since(5) int spelling,
-      @Since(feature = Feature.DOUBTFUL_FILTERS) List<MaskedSelector> doubtful) {
+      @Since(feature = Feature.DOUBTFUL_FILTERS) List<MaskedSelector> doubtful,
+      @Since(feature = Feature.AUDITED_REQUESTS) List<Long> requestKeys) {
     public Masked(String salt, List<MaskedSelector> selectors, long minNanos, long maxNanos) {
-      this(salt, selectors, minNanos, maxNanos, false, 0, List.of());
+      this(salt, selectors, minNanos, maxNanos, false, 0, List.of(), List.of());
     }
 
     private Masked selecting(List<MaskedSelector> others, List<MaskedSelector> doubts) {
-      return new Masked(salt, others, minNanos, maxNanos, takesWholeBuckets, spelling, doubts);
+      return new Masked(
+          salt, others, minNanos, maxNanos, takesWholeBuckets, spelling, doubts, requestKeys);
     }
   }
 
@@ -123,11 +126,15 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
   }
 
   public static AuditLine ofDelete(Deletes.Delete delete, String asker, String salt) {
-    return ofDelete(delete, List.of(), asker, salt);
+    return ofDelete(delete, List.of(), List.of(), asker, salt);
   }
 
   public static AuditLine ofDelete(
-      Deletes.Delete delete, List<Selector> doubtful, String asker, String salt) {
+      Deletes.Delete delete,
+      List<Selector> doubtful,
+      List<Long> requestKeys,
+      String asker,
+      String salt) {
     Deletion clear = delete.deletion();
     return new AuditLine(
         delete.id(),
@@ -141,7 +148,8 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
                 clear.maxNanos(),
                 clear.takesWholeBuckets(),
                 clear.spelling(),
-                masked(doubtful, salt))));
+                masked(doubtful, salt),
+                requestKeys)));
   }
 
   private static List<MaskedSelector> masked(List<Selector> clear, String salt) {
@@ -159,6 +167,10 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
             old.selecting(
                 old.selectors.stream().map(each -> each.withPatternsMasked(old.salt)).toList(),
                 old.doubtful));
+  }
+
+  public List<Long> requestKeys() {
+    return deleted.map(Masked::requestKeys).orElse(List.of());
   }
 
   public boolean hasDoubts() {

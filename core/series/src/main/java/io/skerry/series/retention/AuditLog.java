@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -116,18 +117,27 @@ public final class AuditLog {
     List<String> keys = pages(store);
     for (int from = 0; from < keys.size(); from += PAGES_PER_READ) {
       List<String> some = keys.subList(from, Math.min(keys.size(), from + PAGES_PER_READ));
-      Map<String, byte[]> found = store.getAll(some);
-      for (String key : some) {
-        byte[] bytes = found.get(key);
-        if (bytes != null && isSound(bytes)) {
-          Page page = FORMAT.decode(bytes);
-          Page masked = page.withPatternsMasked();
-          if (!masked.equals(page)) {
-            replace(store, key, masked);
-          }
+      for (Map.Entry<String, Page> page : soundPages(store, some).entrySet()) {
+        Page masked = page.getValue().withPatternsMasked();
+        if (!masked.equals(page.getValue())) {
+          replace(store, page.getKey(), masked);
         }
       }
     }
+  }
+
+  /** Those of some pages that are neither missing nor damaged, by their keys and in their order. */
+  public static Map<String, Page> soundPages(ObjectStore store, List<String> keys)
+      throws IOException {
+    Map<String, byte[]> found = store.getAll(keys);
+    Map<String, Page> pages = new LinkedHashMap<>();
+    for (String key : keys) {
+      byte[] bytes = found.get(key);
+      if (bytes != null && isSound(bytes)) {
+        pages.put(key, FORMAT.decode(bytes));
+      }
+    }
+    return pages;
   }
 
   static void replace(ObjectStore store, String key, Page page) throws IOException {

@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -104,8 +105,8 @@ record DeleteApi(
   }
 
   /**
-   * Answers a delete without an id that has run before. It may be a client's retry or a proxy's
-   * late copy, so it succeeds only if there is nothing to take.
+   * Answers a delete that the controller refuses as a repeat. It may be a client's retry or a
+   * proxy's late copy, so it succeeds only if there is nothing to take.
    */
   void answerRepeat(AdminRequest.Delete repeat, String refusal, HttpExchange exchange) {
     Deletion asked = repeat.deletion();
@@ -288,7 +289,9 @@ record DeleteApi(
         deletion.takingWholeBuckets(true).ofSpelling(spelling),
         CandidateRegions.reachOf(all, context.cluster(), partitionsMax),
         requestKey(deletion, exchange),
-        selectors.subList(asked.size(), all.size()));
+        selectors.subList(asked.size(), all.size()),
+        follows(exchange),
+        Objects.requireNonNullElse(exchange.caller().db(), ""));
   }
 
   /** An id that is used again for other points names another delete. */
@@ -296,6 +299,12 @@ record DeleteApi(
     RemovalParameters.refuseEmpty(exchange, "request_id");
     String id = exchange.parameter("request_id");
     return id == null ? 0 : deletion.requestKey(id);
+  }
+
+  private static long follows(HttpExchange exchange) {
+    String id = Objects.requireNonNullElse(exchange.parameter("request_id"), "");
+    var form = AdminRequest.Delete.FOLLOWS.matcher(id);
+    return form.matches() ? Long.parseLong(form.group(1)) : 0;
   }
 
   /** Answers with the deletes, newest first, that are confined to the caller's db. May block. */

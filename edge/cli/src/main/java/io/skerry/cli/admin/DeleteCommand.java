@@ -1,12 +1,12 @@
 package io.skerry.cli.admin;
 
+import io.skerry.control.admin.AdminRequest;
 import io.skerry.runtime.StartupException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -18,6 +18,9 @@ import tools.jackson.databind.JsonNode;
 @Command(name = "delete", description = "Delete points by selector and time, or list deletes.")
 public final class DeleteCommand extends AdminCommand {
   private static final int SELECTORS_SHOWN = 10;
+
+  /** Another run of the same delete may come between a refusal and the next attempt. */
+  private static final int ATTEMPTS = 4;
 
   /** How long a prompt waits for its count. */
   private static final String COUNT_TIME = "30s";
@@ -83,20 +86,25 @@ public final class DeleteCommand extends AdminCommand {
   }
 
   /**
-   * An id is drawn only if this delete has run before. Without one, a copy that a proxy still holds
-   * is known for what it is, even after the command has been run again.
+   * A delete that has run before is sent again with the id that its refusal offers. That names the
+   * run which it follows, so a copy that a proxy still holds takes nothing once the command has
+   * been repeated.
    */
   private JsonNode delete(ClusterClient client, String url) throws IOException {
-    try {
-      return client.post(url, form());
-    } catch (ClusterClient.Refused refusal) {
-      if (refusal.status != 409 || requestId != null) {
-        throw refusal;
+    String following = "";
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return client.post(url, form() + following);
+      } catch (ClusterClient.Refused refusal) {
+        var offered = AdminRequest.Delete.FOLLOWS.matcher(String.valueOf(refusal.getMessage()));
+        if (refusal.status != 409 || requestId != null || attempt == ATTEMPTS || !offered.find()) {
+          throw refusal;
+        }
+        System.err.println(
+            "This delete has run before. It runs again with --request-id " + offered.group());
+        following = "&request_id=" + ClusterClient.escape(offered.group());
       }
     }
-    String drawn = UUID.randomUUID().toString();
-    System.err.println("This delete has run before. It runs again with --request-id " + drawn);
-    return client.post(url, form() + "&request_id=" + drawn);
   }
 
   /** It may have been a repeat, which takes nothing and is not the newest in the list. */

@@ -85,7 +85,8 @@ final class PointRestore implements Closeable {
       List<Selection> selections,
       ClusterSettings receiver,
       Importer importer,
-      RestoredRange range)
+      RestoredRange range,
+      ShownPoints shown)
       throws IOException {
     long intervalMillis = scan.backup().settings().get(Replicas.INTERVAL);
     if (intervalMillis > receiver.get(Replicas.INTERVAL)) {
@@ -104,7 +105,7 @@ final class PointRestore implements Closeable {
             () ->
                 new Batches(
                     importer,
-                    ReplicaFilters.of(receiver).label(),
+                    new RestoredVoids(shown, ReplicaFilters.of(receiver).label()),
                     range,
                     new CutScrapes(
                         range,
@@ -131,11 +132,13 @@ final class PointRestore implements Closeable {
     private final ExactLines lines;
     private final RestoredRange range;
     private final CutScrapes cuts;
+    private final RestoredVoids voids;
 
-    Batches(Importer importer, String receiversLabel, RestoredRange range, CutScrapes cuts) {
+    Batches(Importer importer, RestoredVoids voids, RestoredRange range, CutScrapes cuts) {
       this.range = range;
       this.cuts = cuts;
-      lines = new ExactLines(true, receiversLabel);
+      lines = new ExactLines(true, voids.replicaLabel());
+      this.voids = voids;
       this.importer = importer;
     }
 
@@ -151,7 +154,7 @@ final class PointRestore implements Closeable {
 
     @Override
     public void add(SeriesKey key, Points part) throws IOException {
-      addLine(key, RollupTexts.ofStored(key, cuts.of(key, range.of(key, part))));
+      addLine(key, RollupTexts.ofStored(key, voids.of(key, cuts.of(key, range.of(key, part)))));
     }
 
     @Override

@@ -173,7 +173,9 @@ public final class RestoreCommand extends AdminCommand {
     try {
       series =
           withProgress(
-              () -> PointRestore.copy(scan, read, settings, importer, range),
+              () ->
+                  PointRestore.copy(
+                      scan, read, settings, importer, range, new ShownPoints(client, gateway())),
               () -> "restored %,d points".formatted(importer.stored()));
     } catch (IOException | MalformedException failure) {
       throw new IOException(

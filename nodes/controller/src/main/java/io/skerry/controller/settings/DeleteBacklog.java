@@ -39,8 +39,17 @@ record DeleteBacklog(long countedThrough, Pile waiting, Pile purging) {
 
   /** Whether more than this fraction of either limit is used. */
   boolean isOver(int divisor) {
-    return count() > COUNT_MAX / divisor
-        || waiting.characters + purging.characters > CHARACTERS_MAX / divisor;
+    return count() > COUNT_MAX / divisor || characters() > CHARACTERS_MAX / divisor;
+  }
+
+  /** Whether as much as a part of it is still free. A db may have no more, so others have room. */
+  boolean hasRoomLike(DeleteBacklog part) {
+    return count() + part.count() <= COUNT_MAX
+        && characters() + part.characters() <= CHARACTERS_MAX;
+  }
+
+  private long characters() {
+    return waiting.characters + purging.characters;
   }
 
   DeleteBacklog with(Deletes.Delete added) {

@@ -9,22 +9,42 @@ import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.FormerRollups;
 import io.skerry.series.retention.RetentionGaps;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
-/** One change to the settings that must agree: the deletes, their calls, backlog and audit. */
+/**
+ * One change to the settings that must agree: the deletes, their calls, backlog and audit.
+ *
+ * <p>A proxy may deliver a delete again, as a new call. So each delete's line in the audit has the
+ * {@linkplain Deletion#requestKey keys} of its client's id and of the empty id. For example, a
+ * delete of {@code m} with the id {@code a} stops later deletes of {@code m} with that id or none,
+ * but not with {@code b}.
+ */
 final class DeleteBooks {
   /** Why a delete is not recorded. */
   enum Refusal {
-    /** It has no id, and another has had its selectors and bounds. */
+    /** Another has had its selectors and bounds, and it has no id or follows an earlier one. */
     REPEAT,
-    TOO_MANY_IDS,
-    BACKLOG_FULL
+    TOO_MANY_KEYS,
+    BACKLOG_FULL,
+    SHARE_FULL
   }
+
+  /** Stands for the id of a delete whose keys only the {@link StoredCalls} have. */
+  private static final long EARLIER_RUN = 1;
 
   private final String salt;
   private final long wallMillis;
+  private final boolean auditsRequests;
+
+  /** The id of the latest delete with each request key, of those that were asked about. */
+  private final Map<Long, Long> runs = new HashMap<>();
 
   private final List<AuditLine> audit;
   private final StoredCalls calls;
@@ -32,16 +52,19 @@ final class DeleteBooks {
   private ClusterSettings stored;
   private Deletes deletes;
   private DeleteBacklog backlog;
+  private DeleteShares shares;
 
-  DeleteBooks(ClusterSettings stored, String salt, long wallMillis) {
+  DeleteBooks(ClusterSettings stored, String salt, long wallMillis, boolean auditsRequests) {
+    this.auditsRequests = auditsRequests;
     this.stored = stored;
     this.wallMillis = wallMillis;
     this.salt = salt;
 
-    calls = new StoredCalls(stored, wallMillis);
+    calls = new StoredCalls(stored);
     audit = new ArrayList<>(stored.get(AuditLog.RECENT).lines());
     deletes = stored.get(Deletes.SETTING);
     backlog = stored.get(DeleteBacklog.SETTING);
+    shares = stored.get(DeleteShares.SETTING);
 
     countOthers();
   }
@@ -52,16 +75,48 @@ final class DeleteBooks {
     return key == 0 ? call.id() : key;
   }
 
-  /** Records a delete, unless this call or its client's id has been recorded before. */
+  /** Looks up the earlier runs of the deletes that are about to be added. Blocks. */
+  void recall(List<AdminRequest.Delete> requests, PastDeletes past) throws IOException {
+    Set<Long> keys = new HashSet<>();
+    for (AdminRequest.Delete request : requests) {
+      if (request.requestKey() != 0) {
+        keys.add(request.requestKey());
+      }
+      if (request.requestKey() == 0 || request.follows() != 0) {
+        keys.add(request.deletion().requestKey(""));
+      }
+    }
+    if (auditsRequests) {
+      runs.putAll(past.find(keys, stored.get(AuditLog.RECENT)));
+    }
+  }
+
+  /** The id that a delete with these selectors and bounds must follow to run, or zero if none. */
+  long runToFollow(Deletion deletion) {
+    return auditsRequests ? lastRunOf(deletion.requestKey("")) : 0;
+  }
+
+  private long lastRunOf(long key) {
+    return runs.getOrDefault(key, calls.hasKey(key) ? EARLIER_RUN : 0);
+  }
+
+  private static boolean isRepeat(AdminRequest.Delete request, long lastRun) {
+    return (request.requestKey() == 0 || request.follows() != 0) && request.follows() != lastRun;
+  }
+
+  /** Records a {@linkplain #recall recalled} delete, unless this call or its id has been before. */
   Optional<Refusal> add(Call call, AdminRequest.Delete request) {
     boolean auditOnly = call.request() instanceof AdminRequest.AuditDelete;
     Deletion asked = request.deletion();
-    if (calls.has(call)) {
+    long named = StoredCalls.requestKeyOf(call);
+    long unnamed = asked.requestKey("");
+    List<Long> keys = named == 0 ? List.of(unnamed) : List.of(unnamed, named);
+    if (calls.has(call) || runs.containsKey(named)) {
       return Optional.empty();
-    } else if (!calls.makeRoomFor(call)) {
-      return Optional.of(Refusal.TOO_MANY_IDS);
-    } else if (!auditOnly && request.requestKey() == 0 && calls.hasRun(asked)) {
+    } else if (!auditOnly && isRepeat(request, lastRunOf(unnamed))) {
       return Optional.of(Refusal.REPEAT);
+    } else if (!auditsRequests && !keys.stream().allMatch(calls::hasRoomFor)) {
+      return Optional.of(Refusal.TOO_MANY_KEYS);
     }
     // Even one that takes nothing goes to its regions. A restore applies its line of the audit to
     // each manifest that lacks it, so those with later writes must have it.
@@ -71,12 +126,28 @@ final class DeleteBooks {
     if (backlog.with(added).isOver(1)) {
       return Optional.of(Refusal.BACKLOG_FULL);
     }
+    if (auditsRequests && !request.db().isEmpty()) {
+      if (!backlog.with(added).hasRoomLike(shares.of(request.db()).with(added))) {
+        return Optional.of(Refusal.SHARE_FULL);
+      }
+      shares = shares.with(request.db(), added);
+    }
     calls.add(call);
-    calls.addRun(asked);
     deletes = next;
     backlog = backlog.with(added);
-    audit.add(AuditLine.ofDelete(added.of(asked), request.doubtful(), call.asker(), salt));
+    List<Long> audited = remember(keys, added.id());
+    audit.add(AuditLine.ofDelete(added.of(asked), request.doubtful(), audited, call.asker(), salt));
     return Optional.empty();
+  }
+
+  /** Returns the keys that go into the audit. */
+  private List<Long> remember(List<Long> keys, long id) {
+    if (!auditsRequests) {
+      keys.forEach(calls::addKey);
+      return List.of();
+    }
+    keys.forEach(key -> runs.put(key, id));
+    return keys;
   }
 
   /** An operator's purge of every delete so far. */
@@ -104,8 +175,12 @@ final class DeleteBooks {
   }
 
   ClusterSettings close() {
+    DeleteShares left = shares.following(deletes);
     return calls
-        .storedIn(stored)
+        .storedIn(
+            left.list().isEmpty()
+                ? stored.without(DeleteShares.SETTING)
+                : stored.with(DeleteShares.SETTING, left))
         .with(Deletes.SETTING, deletes)
         .with(DeleteBacklog.SETTING, backlog.following(deletes))
         .with(AuditLog.RECENT, stored.get(AuditLog.RECENT).withLines(audit));

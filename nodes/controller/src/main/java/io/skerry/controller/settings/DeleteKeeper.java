@@ -4,6 +4,7 @@ import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Metrics;
+import io.skerry.base.format.Feature;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminReply.Failed;
 import io.skerry.control.admin.AdminRequest;
@@ -16,6 +17,7 @@ import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.settings.DeleteBooks.Refusal;
 import io.skerry.series.retention.Deletes;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -72,11 +74,14 @@ public final class DeleteKeeper {
     }
   }
 
+  private record Verdict(Optional<Refusal> refusal, long runToFollow) {}
+
   private final ControllerContext around;
   private final Roster roster;
   private final RegionMap regions;
   private final SettingsKeeper settings;
   private final AuditWriter audit;
+  private final PastDeletes past;
   private final LateSweeps lateSweeps;
   private final TraceKeeper traces;
   private final ServingKeeper serving;
@@ -119,6 +124,7 @@ public final class DeleteKeeper {
     this.regions = regions;
     this.settings = settings;
     audit = new AuditWriter(around, settings);
+    past = new PastDeletes(around.context().store());
     lateSweeps = new LateSweeps(around, roster, regions);
     traces = new TraceKeeper(around, roster, settings, lateSweeps);
     this.serving = serving;
@@ -288,16 +294,20 @@ public final class DeleteKeeper {
     recording = true;
     List<Asked> batch = List.copyOf(asked);
     asked.clear();
-    List<Optional<Refusal>> refusals = new ArrayList<>();
+    List<Verdict> verdicts = new ArrayList<>();
     change(
         books -> {
-          refusals.clear();
-          batch.forEach(each -> refusals.add(books.add(each.call, each.request)));
+          verdicts.clear();
+          recall(books, batch);
+          for (Asked each : batch) {
+            Optional<Refusal> refusal = books.add(each.call, each.request);
+            verdicts.add(new Verdict(refusal, books.runToFollow(each.request.deletion())));
+          }
         },
         reply -> {
           recording = false;
           if (reply instanceof AdminReply.Done) {
-            onRecorded(batch, refusals);
+            onRecorded(batch, verdicts);
           } else {
             batch.forEach(each -> each.onDone.accept(reply));
           }
@@ -305,7 +315,16 @@ public final class DeleteKeeper {
         });
   }
 
-  private void onRecorded(List<Asked> batch, List<Optional<Refusal>> refusals) {
+  private void recall(DeleteBooks books, List<Asked> batch) {
+    try {
+      books.recall(batch.stream().map(Asked::request).toList(), past);
+    } catch (IOException failure) {
+      throw new SettingsKeeper.Refusal(
+          Failed.Kind.UNAVAILABLE, "cannot read the audit, which tells what has run: " + failure);
+    }
+  }
+
+  private void onRecorded(List<Asked> batch, List<Verdict> verdicts) {
     long lastId = current().lastId();
     boolean followed = serving.followersMayAnswer();
     settings.whenInForce(
@@ -315,7 +334,7 @@ public final class DeleteKeeper {
     current().list().forEach(delete -> idOfCall.put(delete.callId(), delete.id()));
     for (int index = 0; index < batch.size(); index++) {
       Asked each = batch.get(index);
-      switch (refusals.get(index).orElse(null)) {
+      switch (verdicts.get(index).refusal.orElse(null)) {
         case null -> {
           // A repeat whose delete has left the list is among those applied.
           long id = idOfCall.getOrDefault(DeleteBooks.idOf(each.call), current().appliedThrough());
@@ -324,29 +343,34 @@ public final class DeleteKeeper {
               "delete {} by {} is recorded, with {} selectors", id, each.call.asker(), selectors);
           awaitHidden(each, id, each.onDone);
         }
-        case REPEAT -> refuseRepeat(each);
-        case TOO_MANY_IDS ->
+        case REPEAT -> refuseRepeat(each, verdicts.get(index).runToFollow);
+        case TOO_MANY_KEYS ->
             each.refuse(
-                "the cluster has had its limit of %d request ids in %d days; try again later"
-                    .formatted(StoredCalls.KEYS_MAX, StoredCalls.KEYS_KEPT_FOR.toDays()));
+                Feature.AUDITED_REQUESTS.refusal(
+                    "remembering more than %d deletes".formatted(StoredCalls.KEYS_MAX)));
+        case SHARE_FULL ->
+            each.refuse("too many of this db's deletes wait for their purge; try again later");
         case BACKLOG_FULL -> each.refuse("too many deletes wait for their purge; try again later");
       }
     }
   }
 
   /** Waits for the delete that ran, so that whatever its gateway then finds is newer. */
-  private void refuseRepeat(Asked repeat) {
+  private void refuseRepeat(Asked repeat, long runToFollow) {
     Optional<Deletes.Delete> ran =
         current().list().reversed().stream()
             .filter(delete -> delete.deletion().hasScopeOf(repeat.request.deletion()))
             .findFirst();
     String cause =
         ("a delete with these selectors and bounds has already run%s, and no read shows what it"
-             + " took. This one has no id, so it may be a late copy, and it took nothing. To take"
-             + " what has been written since, give it a new request_id")
+                + " took. This one may be a late copy, so it took nothing. To take"
+                + " what has been written since, give it a new request_id%s")
             .formatted(
                 ran.map(delete -> ", at " + Instant.ofEpochMilli(delete.startedAtMillis()))
-                    .orElse(""));
+                    .orElse(""),
+                runToFollow == 0
+                    ? ""
+                    : ", such as " + AdminRequest.Delete.FOLLOWS_PREFIX + runToFollow);
     awaitHidden(
         repeat,
         ran.map(Deletes.Delete::id).orElse(current().appliedThrough()),
@@ -504,7 +528,12 @@ public final class DeleteKeeper {
     long wallMillis = around.loop().wallMillis();
     settings.store(
         stored -> {
-          DeleteBooks books = new DeleteBooks(stored, around.cluster().id(), wallMillis);
+          DeleteBooks books =
+              new DeleteBooks(
+                  stored,
+                  around.cluster().id(),
+                  wallMillis,
+                  around.context().formats().has(Feature.AUDITED_REQUESTS));
           change.accept(books);
           return books.close();
         },

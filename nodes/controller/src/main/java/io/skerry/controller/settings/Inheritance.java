@@ -14,7 +14,7 @@ public final class Inheritance {
   Inheritance(ClusterSettings found) {
     hadController = found.has(SettingsClaim.SETTING);
     policy = found.get(Retention.SETTING).policy();
-    calls = new StoredCalls(found, 0);
+    calls = new StoredCalls(found);
   }
 
   public boolean hadController() {

@@ -179,10 +179,9 @@ public final class SettingsKeeper {
       ControlMessage.Call call,
       UnaryOperator<ClusterSettings> change,
       Consumer<AdminReply> onDone) {
-    long wallMillis = around.loop().wallMillis();
     store(
         stored -> {
-          StoredCalls calls = new StoredCalls(stored, wallMillis);
+          StoredCalls calls = new StoredCalls(stored);
           if (calls.has(call)) {
             return stored;
           }

@@ -3,6 +3,7 @@ package io.skerry.controller.settings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.env.ObjectStore;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage.Call;
 import io.skerry.control.wire.ControlMessage.Serial;
@@ -12,6 +13,9 @@ import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Selector;
+import io.skerry.testkit.SimWorld;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +26,9 @@ class RequestIdsTest {
   private ClusterSettings settings = ClusterSettings.NONE;
   private long wallMillis = 1_800_003_599_999L;
   private long calls;
+  private boolean finalized = true;
+  private final ObjectStore store = new SimWorld(0, SimWorld.spec(1, 1, 3)).store();
+  private PastDeletes past = new PastDeletes(store);
 
   @Test
   void aBatchJobThatIsRunAgainDeletesNothingMore() {
@@ -33,17 +40,91 @@ class RequestIdsTest {
   }
 
   @Test
-  void atTheLimitANewIdIsRefusedUntilOldOnesHaveHadTheirWeek() {
-    assertThat(delete(1, 65_536)).isEmpty();
-    wallMillis += Duration.ofDays(7).toMillis();
-    assertThat(delete(70_000, 70_000)).containsExactly(Refusal.TOO_MANY_IDS);
-    assertThat(runs(1)).isFalse();
-    assertThat(record(List.of(unnamed(0)))).as("one without an id").isEmpty();
+  void noDeleteIsForgottenWhateverTheClockSaysAndHoweverManyFollow() {
+    assertThat(delete(1, 1)).isEmpty();
+    wallMillis += Duration.ofDays(1_000).toMillis();
+    assertThat(delete(2, 70_000)).isEmpty();
+    assertThat(settings.get(StoredCalls.SETTING).requestKeys()).isEmpty();
+    for (int controller = 0; controller < 2; controller++) {
+      assertThat(runs(1)).isFalse();
+      assertThat(record(List.of(unnamed(1), unnamed(35_000))))
+          .containsExactly(Refusal.REPEAT, Refusal.REPEAT);
+      past = new PastDeletes(store);
+    }
+  }
 
-    wallMillis += Duration.ofHours(1).toMillis();
-    assertThat(runs(70_000)).isTrue();
-    assertThat(runs(65_536 - 4_095)).as("the latest stay whatever the clock says").isFalse();
-    assertThat(settings.get(StoredCalls.SETTING).requestKeys()).hasSize(2 * 4_097);
+  @Test
+  void beforeTheFinalizeADeleteIsRefusedRatherThanAnotherForgotten() {
+    finalized = false;
+    for (long from = 0; from < 65_536; from += 2_048) {
+      assertThat(record(LongStream.range(from, from + 2_048).mapToObj(this::unnamed).toList()))
+          .isEmpty();
+      wallMillis += Duration.ofDays(1).toMillis();
+    }
+    assertThat(record(List.of(unnamed(70_000), unnamed(0))))
+        .containsExactly(Refusal.TOO_MANY_KEYS, Refusal.REPEAT);
+    assertThat(runs(5)).isTrue();
+    finalized = true;
+    assertThat(record(List.of(unnamed(70_000), unnamed(0)))).containsExactly(Refusal.REPEAT);
+    assertThat(runs(5)).isFalse();
+  }
+
+  @Test
+  void aDeleteThatFollowsARunIsRefusedOnceAnotherHas() {
+    assertThat(runs(1)).isTrue();
+    long first = lastId();
+    assertThat(record(List.of(following(first, "a"), following(first, "b"))))
+        .containsExactly(Refusal.REPEAT);
+    long second = lastId();
+    assertThat(record(List.of(following(first, "a"), following(first, "b"))))
+        .containsExactly(Refusal.REPEAT);
+    assertThat(lastId()).isEqualTo(second).isGreaterThan(first);
+    assertThat(record(List.of(following(second, "b")))).isEmpty();
+    assertThat(lastId()).isGreaterThan(second);
+  }
+
+  @Test
+  void aDbLeavesTheOthersRoomUntilItsPurge() {
+    DeleteBooks books = books();
+    for (String db : List.of("a", "b", "c")) {
+      assertThat(addLong(books, db)).isEmpty();
+      books = reopened(books);
+      Optional<Refusal> refusal = Optional.empty();
+      while (refusal.isEmpty()) {
+        refusal = addLong(books, db);
+      }
+      assertThat(refusal).contains(Refusal.SHARE_FULL);
+    }
+    assertThat(addLong(books, "")).isEmpty();
+    books.beginPurge();
+    books = reopened(books);
+    assertThat(addLong(books, "a")).contains(Refusal.SHARE_FULL);
+    books.reach(lastId(), lastId());
+    books = reopened(books);
+    assertThat(settings.has(DeleteShares.SETTING)).isFalse();
+    assertThat(addLong(books, "a")).isEmpty();
+  }
+
+  private Optional<Refusal> addLong(DeleteBooks books, String db) {
+    var selector = Selector.of(List.of(Matcher.equal("x", "y".repeat(65_000))));
+    var deletion = new Deletion(List.of(selector), 0, calls);
+    var request = new AdminRequest.Delete(deletion, Deletes.Reach.EVERYWHERE, 0, List.of(), 0, db);
+    return books.add(callOf(request), request);
+  }
+
+  private DeleteBooks reopened(DeleteBooks books) {
+    settings = books.close();
+    return books();
+  }
+
+  private DeleteBooks books() {
+    return new DeleteBooks(settings, "salt", wallMillis, finalized);
+  }
+
+  private AdminRequest.Delete following(long run, String id) {
+    Deletion deletion = unnamed(1).deletion();
+    return new AdminRequest.Delete(
+        deletion, Deletes.Reach.EVERYWHERE, deletion.requestKey(id), List.of(), run, "");
   }
 
   @Test
@@ -57,19 +138,8 @@ class RequestIdsTest {
   }
 
   @Test
-  void deletesWithoutIdsAreNeverTooManyAndTheOldestIsForgotten() {
-    for (long from = 0; from < 66_000; from += 2_000) {
-      assertThat(record(LongStream.range(from, from + 2_000).mapToObj(this::unnamed).toList()))
-          .isEmpty();
-    }
-    assertThat(settings.get(StoredCalls.SETTING).requestKeys()).hasSize(65_536);
-    assertThat(record(List.of(unnamed(66_000 - 65_536)))).containsExactly(Refusal.REPEAT);
-    assertThat(record(List.of(unnamed(0)))).isEmpty();
-  }
-
-  @Test
   void aDeleteThatIsOnlyAuditedGivesItsRegionsNoSelector() {
-    var books = new DeleteBooks(settings, "salt", wallMillis);
+    var books = books();
     assertThat(books.add(callOf(new AdminRequest.AuditDelete(unnamed(1))), unnamed(1))).isEmpty();
     settings = books.close();
     assertThat(settings.get(Deletes.SETTING).list())
@@ -113,13 +183,26 @@ class RequestIdsTest {
     return record(LongStream.rangeClosed(firstKey, lastKey).mapToObj(this::named).toList());
   }
 
+  /** It moves their lines of the audit into a page. */
   private List<Refusal> record(List<AdminRequest.Delete> requests) {
-    var books =
-        new DeleteBooks(
-            settings.without(AuditLog.RECENT).without(DeleteBacklog.SETTING), "salt", wallMillis);
-    List<Refusal> refusals =
-        requests.stream().flatMap(request -> books.add(callOf(request), request).stream()).toList();
-    settings = books.close();
+    settings = settings.without(DeleteBacklog.SETTING);
+    DeleteBooks books = books();
+    List<Refusal> refusals;
+    try {
+      books.recall(requests, past);
+      refusals =
+          requests.stream()
+              .flatMap(request -> books.add(callOf(request), request).stream())
+              .toList();
+      settings = books.close();
+      AuditLog.Page page = settings.get(AuditLog.RECENT);
+      if (!page.lines().isEmpty()) {
+        settings =
+            settings.with(AuditLog.RECENT, AuditLog.Page.EMPTY.after(AuditLog.store(store, page)));
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
     settings =
         settings.with(Deletes.SETTING, settings.get(Deletes.SETTING).reached(lastId(), lastId()));
     return refusals;

@@ -10,6 +10,7 @@ import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.RollupHolds;
 import io.skerry.series.retention.Selector;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Something an operator asks for. */
 public sealed interface AdminRequest {
@@ -130,12 +131,26 @@ public sealed interface AdminRequest {
    *
    * @param requestKey the same for each copy of a request that its client gave an id; otherwise 0
    * @param doubtful only for the audit: see {@link AuditLine.Masked}
+   * @param follows zero, or the id of a delete. This one then gets the same conflict unless that is
+   *     the latest with its selectors and bounds
+   * @param db that to which its client's token is confined, or empty
    */
   @Tag(32)
-  record Delete(Deletion deletion, Deletes.Reach reach, long requestKey, List<Selector> doubtful)
+  record Delete(
+      Deletion deletion,
+      Deletes.Reach reach,
+      long requestKey,
+      List<Selector> doubtful,
+      long follows,
+      String db)
       implements AdminRequest {
+    /** A client's id of this form, with a delete's id at its end, sets {@link #follows}. */
+    public static final String FOLLOWS_PREFIX = "follows:";
+
+    public static final Pattern FOLLOWS = Pattern.compile(FOLLOWS_PREFIX + "([0-9]{1,18})");
+
     public Delete(Deletion deletion, Deletes.Reach reach, long requestKey) {
-      this(deletion, reach, requestKey, List.of());
+      this(deletion, reach, requestKey, List.of(), 0, "");
     }
 
     public Delete(Deletion deletion, Deletes.Reach reach) {
