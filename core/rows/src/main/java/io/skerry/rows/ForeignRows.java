@@ -75,6 +75,16 @@ public final class ForeignRows {
     }
   }
 
+  /** Reads {@link PackedTexts}. */
+  public void readPackedTexts(Slice packed) {
+    texts.addPacked(packed);
+  }
+
+  /** Numbers one text ahead of {@link #number}. If it is new, {@code definitions} takes it. */
+  public void define(int text, Numbering own, ByteWriter definitions) {
+    var _ = own.number(texts, text, definitions);
+  }
+
   /** Reads rows, whose numbers must be below a limit, and returns the size of their values. */
   public int readRows(ByteReader in, int more, int limit) {
     array = in.array();

@@ -1,5 +1,6 @@
 package io.skerry.rows;
 
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
@@ -24,7 +25,11 @@ public final class HashedRows {
   private static final int SCHEMA = LENGTH;
   private static final int TEXT_INTS = 3;
 
+  /** In place of a length. */
+  private static final int PACKED = -1;
+
   private final Digests hasher;
+  private final ByteWriter unpacked = new ByteWriter(0);
   private byte[][] sources = new byte[1][];
   private int sourceCount;
   int schemaCount;
@@ -84,6 +89,22 @@ public final class HashedRows {
     schemaCount++;
   }
 
+  /** Adds {@link PackedTexts} as if each were a schema. They are spelled out one at a time. */
+  void addPacked(Slice packed) {
+    byte[] array = packed.toArray();
+    addSource(array);
+    try {
+      for (int offset = 0; offset < array.length; schemaCount++) {
+        int at = addText(sourceCount - 1, offset, PACKED);
+        unpacked.reset();
+        offset = PackedTexts.read(array, offset, unpacked);
+        hasher.putText(unpacked.array(), 0, unpacked.size(), digests, at);
+      }
+    } catch (IndexOutOfBoundsException broken) {
+      throw new MalformedException("a packed text ends outside its part: " + broken.getMessage());
+    }
+  }
+
   /** Adds the row whose body is at an offset of the first source. */
   public void addRow(int schema, int body) {
     if (Integer.compareUnsigned(schema, schemaCount) >= 0) {
@@ -111,8 +132,14 @@ public final class HashedRows {
     return new Slice(array(row), Rows.keyOffset(body(row)), Rows.keyLength(array(row), body(row)));
   }
 
+  /** A packed one is valid until the next call. */
   Slice text(int text) {
     int at = TEXT_INTS * text;
+    if (text < schemaCount && texts[at + LENGTH] == PACKED) {
+      unpacked.reset();
+      PackedTexts.read(sources[texts[at + SOURCE]], texts[at + OFFSET], unpacked);
+      return unpacked.slice();
+    }
     return text >= schemaCount
         ? key(text - schemaCount)
         : new Slice(sources[texts[at + SOURCE]], texts[at + OFFSET], texts[at + LENGTH]);

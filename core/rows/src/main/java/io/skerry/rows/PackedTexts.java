@@ -1,6 +1,7 @@
 package io.skerry.rows;
 
 import io.skerry.base.Invariant;
+import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
@@ -84,8 +85,26 @@ public final class PackedTexts {
     size = all.length();
   }
 
+  /** Packs texts that each come after their length. */
+  public static Slice pack(Slice sized) {
+    var packed = new PackedTexts();
+    for (var in = new ByteReader(sized); in.hasRemaining(); ) {
+      packed.append(in.readSized());
+    }
+    return packed.all();
+  }
+
+  /** Undoes {@link #pack}. */
+  public static Slice unpack(Slice packed) {
+    var sized = new ByteWriter();
+    for (var source = new Source(packed); source.next(); ) {
+      sized.writeSized(source.text());
+    }
+    return sized.slice();
+  }
+
   /** Returns the text's offset. */
-  int append(Slice text) {
+  public int append(Slice text) {
     // The log does not say which texts are keys.
     boolean labels = Keys.isRunOfLabels(text);
     int offset = begin(text, labels);
@@ -149,7 +168,7 @@ public final class PackedTexts {
     }
   }
 
-  int size() {
+  public int size() {
     return size;
   }
 
@@ -158,7 +177,8 @@ public final class PackedTexts {
     read(bytes, offset, out);
   }
 
-  private static int read(byte[] array, int offset, ByteWriter out) {
+  /** The same from what {@link #all} has returned. Returns where the text ends. */
+  static int read(byte[] array, int offset, ByteWriter out) {
     int head = varIntAt(array, offset);
     int at = offset + Bytes.varLongSize(head);
     int length = head >>> 1;
@@ -251,7 +271,7 @@ public final class PackedTexts {
     return (bytes[offset] & 1) != 0;
   }
 
-  Slice all() {
+  public Slice all() {
     return new Slice(bytes, 0, size);
   }
 

@@ -12,8 +12,6 @@ import java.util.function.UnaryOperator;
  * kept in the form in which it was sent, or {@linkplain AbridgedKeys abridged}. Immutable.
  */
 public final class RoutedRows {
-  /** The {@link #batchBytesMax} of rows whose every share is one batch. */
-  public static final int UNDIVIDED = Integer.MAX_VALUE;
 
   // A row's words. The first two are those of its key's digest.
   static final int LOW = 0;
@@ -64,7 +62,7 @@ public final class RoutedRows {
   /** The heap that {@link #keyOfSent} keeps alive. */
   private final long keyHeapBytes;
 
-  private final int batchBytesMax;
+  private final boolean packsKeys;
 
   RoutedRows(
       byte[] bodies,
@@ -78,8 +76,8 @@ public final class RoutedRows {
       Partitioner partitioner,
       UnaryOperator<Slice> keyOfSent,
       long keyHeapBytes,
-      int batchBytesMax) {
-    this.batchBytesMax = batchBytesMax;
+      boolean packsKeys) {
+    this.packsKeys = packsKeys;
     this.bodies = bodies;
     this.sent = sent;
     this.words = words;
@@ -250,14 +248,16 @@ public final class RoutedRows {
     return FRAMING_BYTES + bytes(row) + schema(row).bytes().length();
   }
 
-  /** The same rows, of which a region's may be stored as several batches if they pass a size. */
-  public RoutedRows divisiblePast(int spelledBytes) {
-    return with(bodies, sent, words, schemaIndexes, spelledBytes);
+  /** The same rows, with or without {@link #packsKeys}. */
+  public RoutedRows withPackedKeys(boolean packs) {
+    return with(bodies, sent, words, schemaIndexes, packs);
   }
 
-  /** The {@link #spelledBytes} up to which a region's rows must stay one batch. */
-  public int batchBytesMax() {
-    return batchBytesMax;
+  /**
+   * Whether they must be sent as {@link PackedTexts}, since spelled out they may fit no message.
+   */
+  public boolean packsKeys() {
+    return packsKeys;
   }
 
   /** A copy in which some rows have other times. */
@@ -266,7 +266,7 @@ public final class RoutedRows {
     for (int row = -1; (row = rows.nextSetBit(row + 1)) >= 0; ) {
       changed[WORDS * row + NANOS] = nanosOfRow.applyAsLong(row);
     }
-    return with(bodies, sent, changed, schemaIndexes, batchBytesMax);
+    return with(bodies, sent, changed, schemaIndexes, packsKeys);
   }
 
   /** A copy of some rows, by ascending index. It keeps the whole request's points and bytes. */
@@ -293,11 +293,11 @@ public final class RoutedRows {
       end += valuesLength(row);
     }
     int[] keptSchemas = Arrays.stream(rows).map(row -> schemaIndexes[row]).toArray();
-    return with(kept, kept, keptWords, keptSchemas, batchBytesMax);
+    return with(kept, kept, keptWords, keptSchemas, packsKeys);
   }
 
   private RoutedRows with(
-      byte[] newBodies, byte[] newSent, long[] newWords, int[] indexes, int batchBytes) {
+      byte[] newBodies, byte[] newSent, long[] newWords, int[] indexes, boolean packs) {
     return new RoutedRows(
         newBodies,
         newSent,
@@ -310,7 +310,7 @@ public final class RoutedRows {
         partitioner,
         keyOfSent,
         keyHeapBytes,
-        batchBytes);
+        packs);
   }
 
   private boolean repeatsText(int[] rows, int index) {

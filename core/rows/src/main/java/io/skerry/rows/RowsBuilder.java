@@ -339,7 +339,7 @@ public final class RowsBuilder {
             partitioner,
             keyOfText,
             keyHeapBytes(),
-            RoutedRows.UNDIVIDED);
+            /* packsKeys= */ false);
     abridged = null;
     if (bodies.size() > KEPT_BYTES) {
       bodies = new ByteWriter();

@@ -13,6 +13,7 @@ import io.opentelemetry.proto.metrics.v1.Metric;
 import io.opentelemetry.proto.metrics.v1.ResourceMetrics;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.format.Feature;
 import io.skerry.ingest.RemoteWrites.Series;
 import io.skerry.ingest.otlp.OtlpEncoding;
 import io.skerry.ingest.otlp.OtlpNaming;
@@ -113,7 +114,11 @@ class DecodedCostTest {
     parser.setRepeatingRowsBytes(Limits.repeatingRowsBytes(64 << 20));
     var rows = otlp(body).rows();
     assertThat(rows.points()).isEqualTo(8192 * 16);
-    assertThat(rows.batchBytesMax()).isEqualTo(Limits.ROWS_BYTES);
+    assertThat(rows.packsKeys()).isTrue();
+    var unfinalized = Point.otlp(OtlpNaming.PROMETHEUS).atLevel(Feature.PACKED_KEYS.level() - 1);
+    assertTooLarge(
+        () -> parser.otlp(body, false, OtlpEncoding.PROTOBUF, RequestLabels.NONE, unfinalized),
+        "one region's share");
     assertThat(rows.heapBytes()).isLessThan(Limits.ROWS_BYTES);
     parser.setRepeatingRowsBytes(20 << 20);
     assertTooLarge(() -> otlp(body), (20 << 20) + " bytes");

@@ -38,7 +38,7 @@ final class Admission {
    * One region may have this fraction of its node's credit on the way. A flood then arrives in
    * steps small enough for the node to slow it while there is still room for everyone else.
    */
-  private static final int REGION_SHARES = 8;
+  static final int REGION_SHARES = 8;
 
   private static final Comparator<Write> BY_ARRIVAL =
       Comparator.comparingLong(write -> write.number);
@@ -320,10 +320,18 @@ final class Admission {
     return open ? usable(Math.ceilDiv(peer.creditBytes(), REGION_SHARES), small) : 0;
   }
 
-  /** No one node, and no set of lagging ones, can take the room that the others need. */
+  /** How much a node may have on the way. */
+  static long windowBytes(Peer peer, GatewaySettings settings) {
+    return Math.min(peer.creditBytes(), settings.memoryBytes() / 8);
+  }
+
+  /**
+   * No one node, and no set of lagging ones, can take the room that the others need. Nor can one
+   * large write to a stalled region take its node's.
+   */
   private boolean hasRoom(Peer peer, boolean small) {
     long roomBytes = settings.memoryBytes() / 2;
-    return hasRoom(peer.unansweredBytes, Math.min(peer.creditBytes(), roomBytes / 4), small)
+    return hasRoom(peer.unansweredBytes - peer.stalledBytes, windowBytes(peer, settings), small)
         && (!peer.lagging || hasRoom(admittedBytes, roomBytes / 4 * 3, small));
   }
 

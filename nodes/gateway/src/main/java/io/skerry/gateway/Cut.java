@@ -32,8 +32,8 @@ final class Cut {
   final long number;
   final long nanos;
 
-  /** Whether it is one of a write's {@link WritePieces}. */
-  final boolean isPiece;
+  /** Whether any of its writes {@link RoutedRows#packsKeys}. */
+  final boolean packsKeys;
 
   /** Set as it is first sent. */
   Phases.@Nullable Spread spread;
@@ -62,7 +62,7 @@ final class Cut {
     this.number = number;
     this.nanos = nanos;
     this.writes = writes;
-    isPiece = writes[0].inPieces;
+    packsKeys = Arrays.stream(writes).anyMatch(write -> write.rows.packsKeys());
     this.runs = runs;
     this.regions = regions;
     this.firstRuns = firstRuns;
@@ -207,7 +207,7 @@ final class Cut {
     int[] counts = new int[writes.length];
     for (int run = 0; run < firstRuns[parts()]; run++) {
       Write write = write(run);
-      if (!write.inPieces && 2 * write.openRows <= write.rows.count()) {
+      if (2 * write.openRows <= write.rows.count()) {
         int index = writeIndex(run);
         if (places[index] == null) {
           places[index] = new int[write.openRows];

@@ -1,9 +1,7 @@
 package io.skerry.gateway;
 
 import java.util.List;
-import java.util.SortedMap;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 
 /** Makes a tick's writes into cuts, by a counting sort of their runs. */
 final class Cutter {
@@ -46,19 +44,7 @@ final class Cutter {
     int first = 0;
     for (int end = 1; end <= writes.size(); end++) {
       Write write = writes.get(end - 1);
-      List<SortedMap<Integer, WritePieces.Span>> pieces = WritePieces.of(write.packed);
-      if (!pieces.isEmpty()) {
-        if (first < end - 1) {
-          parts += sortAndSend(writes.subList(first, end - 1), nowNanos, send);
-        }
-        write.inPieces = true;
-        for (SortedMap<Integer, WritePieces.Span> piece : pieces) {
-          Cut cut = cutOf(write, piece, nowNanos);
-          send.accept(cut, loose(cut));
-          parts += piece.size();
-        }
-        first = end;
-      } else if (count(write.packed) >= FULL_PART_BYTES
+      if (count(write.packed) >= FULL_PART_BYTES
           || end == writes.size()
           || end - first == Cut.WRITES_MAX) {
         parts += sortAndSend(writes.subList(first, end), nowNanos, send);
@@ -79,35 +65,10 @@ final class Cutter {
     return cut.parts();
   }
 
-  /** A piece may end within a run, so it is sent as if nothing had a number. */
-  private StagedRuns loose(Cut piece) {
-    reserveHeads(piece.parts());
-    for (int part = 0; part < piece.parts(); part++) {
-      PackedRun.putSpelled(heads, PackedRun.HEAD_WORDS * part);
-      rowsOfPart[part] = piece.rowCount(part);
-    }
-    return new StagedRuns(heads, rowsOfPart, 0);
-  }
-
   private void reserveHeads(int runs) {
     if (heads.length < PackedRun.HEAD_WORDS * runs) {
       heads = new long[PackedRun.HEAD_WORDS * (runs + runs / 4)];
     }
-  }
-
-  private Cut cutOf(Write write, SortedMap<Integer, WritePieces.Span> piece, long nowNanos) {
-    long[] runs =
-        piece.values().stream()
-            .mapToLong(span -> Cut.run(0, span.firstPlace(), span.endPlace()))
-            .toArray();
-    return new Cut(
-        ++lastNumber,
-        nowNanos,
-        new Write[] {write},
-        runs,
-        piece.keySet().stream().mapToInt(Integer::intValue).toArray(),
-        IntStream.rangeClosed(0, piece.size()).toArray(),
-        piece.values().stream().mapToInt(WritePieces.Span::weight).toArray());
   }
 
   /** Returns the size of the largest part that the rows join. */

@@ -9,8 +9,7 @@ import java.util.Arrays;
  * the loop works on runs, and reads a row only to spell a text out. Immutable.
  *
  * <p>A row's <i>place</i> is its position in the runs, which keep each region's rows in the order
- * that they were sent. A region's runs are neighbours if the rows may be {@linkplain WritePieces
- * divided}.
+ * that they were sent.
  */
 public final class PackedRows {
   /** The order of rows whose places are their indexes. */

@@ -165,15 +165,14 @@ public final class Packer {
 
   /** Returns the rows by place, from a counting sort, or else {@link PackedRows#AS_SENT}. */
   private int[] group(RoutedRows rows, int changes) {
-    boolean mustGroup = rows.batchBytesMax() != RoutedRows.UNDIVIDED;
-    if (!mustGroup && changes < GROUPING_GAIN_MIN) {
+    if (changes < GROUPING_GAIN_MIN) {
       return PackedRows.AS_SENT;
     }
     if (rowsOfRegion.length < numbers.regions()) {
       rowsOfRegion = new int[numbers.regions()];
     }
     int count = rows.count();
-    int batchesMax = mustGroup ? count : changes / GROUPING_GAIN_MIN;
+    int batchesMax = changes / GROUPING_GAIN_MIN;
     int batches = 0;
     for (int row = 0; row < count && batches <= batchesMax; row++) {
       touched[batches] = regions[row];

@@ -78,6 +78,9 @@ final class PartWriter {
     knownTexts = known;
     int numbering = known == 0 ? 0 : numbers.numbering(region);
     frame.beginPart(region, gap, rows, cut.bytes(part), numbering, known);
+    if (cut.packsKeys) {
+      frame.packDefinitions();
+    }
     while (frame.wantsSample()) {
       frame.addSample(cut.key(part, frame.rowToSample(rows)));
     }
@@ -149,7 +152,7 @@ final class PartWriter {
   }
 
   private int spell(long low, long high, Slice text) {
-    frame.definitions().writeSized(text);
+    frame.define(text);
     if (NumberSlots.isCrowded(spelled, spelledTexts + 1)) {
       spelled = NumberSlots.copy(spelled, 0, NumberSlots.withRoomFor(spelledTexts + 1));
     }

@@ -37,8 +37,8 @@ final class Peer {
   /** The bytes of the unacknowledged parts of the regions that it is believed to lead. */
   long unansweredBytes;
 
-  /** At least the bytes of {@link WritePieces} that it has been sent and has not answered. */
-  long pieceBytes;
+  /** Of those, what stalled regions had beyond their shares at the last sweep. */
+  long stalledBytes;
 
   /** False from a broken connection until the next reply. */
   boolean reachable = true;

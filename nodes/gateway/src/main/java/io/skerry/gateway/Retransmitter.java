@@ -25,10 +25,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Drives parts to their regions' leaders, by the rules in {@link io.skerry.write}, until each is
  * acknowledged or abandoned. A write ends when the last of its rows is one or the other.
- *
- * <p>Only {@link WritePieces} are paced. One such write can be more than the network queues for a
- * node, or than that node has memory for. So a node is sent a window of them, and a region's later
- * parts are <i>held back</i> until its earlier ones are answered and it has room.
  */
 final class Retransmitter {
   /** A resend also waits for the unanswered bytes to arrive at this pace: about 16 MB/s. */
@@ -36,11 +32,6 @@ final class Retransmitter {
 
   private static final int MAX_DOUBLINGS = 2;
   private static final long MAX_REST_NANOS = 50_000_000;
-
-  /** Half of the least that the network queues for one node. */
-  private static final long PIECES_WINDOW_BYTES = 16 << 20;
-
-  private static final Duration HELD_BACK_POLL = Duration.ofMillis(5);
 
   /** A region whose parts were slow, or were sent again. */
   private static final class Delay {
@@ -96,10 +87,6 @@ final class Retransmitter {
   /** These regions send nothing until they send everything again. */
   private final BitSet paused = new BitSet();
 
-  /** The paused regions that wait to send their next pieces. */
-  private final BitSet heldBack = new BitSet();
-
-  private boolean pollsHeldBack;
   private final BitSet waiting = new BitSet();
   private final BitSet due = new BitSet();
   private final BitSet moved = new BitSet();
@@ -151,7 +138,6 @@ final class Retransmitter {
       if (openParts[region]++ == 0) {
         newestCuts[region] = 0;
         paused.clear(region);
-        heldBack.clear(region);
       }
       if (!paused.get(region)) {
         addToFrame(cut, part);
@@ -163,52 +149,9 @@ final class Retransmitter {
   private void addToFrame(Cut cut, int part) {
     int region = cut.region(part);
     Peer leader = leaderOf(region);
-    if (cut.isPiece) {
-      if (leader.pieceBytes >= PIECES_WINDOW_BYTES) {
-        paused.set(region);
-        heldBack.set(region);
-        pollHeldBack();
-        return;
-      }
-      leader.pieceBytes += cut.bytes(part);
-    }
     frames.add(leader, part, newestCuts[region]);
     newestCuts[region] = cut.number;
     newestParts[region] = part;
-  }
-
-  private void pollHeldBack() {
-    if (!pollsHeldBack && !heldBack.isEmpty()) {
-      pollsHeldBack = true;
-      loop.after(HELD_BACK_POLL, this::releaseHeldBack);
-    }
-  }
-
-  private void releaseHeldBack() {
-    BitSet ready = (BitSet) heldBack.clone();
-    destinations.peers().forEach(peer -> peer.pieceBytes = 0);
-    for (Cut cut : cuts.values()) {
-      for (int part = 0; cut.isPiece && part < cut.parts(); part++) {
-        int region = cut.region(part);
-        if (cut.isOpen(part) && cut.number <= newestCuts[region]) {
-          leaderOf(region).pieceBytes += cut.bytes(part);
-          ready.clear(region);
-        }
-      }
-    }
-    ready.stream().forEach(this::releaseIfRoom);
-    pollsHeldBack = false;
-    pollHeldBack();
-  }
-
-  private void releaseIfRoom(int region) {
-    if (openParts[region] == 0) {
-      heldBack.clear(region);
-    } else if (leaderOf(region).closes(region)) {
-      leaderOf(region).wanted = true;
-    } else if (leaderOf(region).pieceBytes < PIECES_WINDOW_BYTES) {
-      resendSoon(region);
-    }
   }
 
   /** Takes {@link ReceiptRecords}, from the log or from a storage node. */
@@ -344,9 +287,8 @@ final class Retransmitter {
 
   /** Leaves a region alone for a moment, then sends again. */
   void pause(int region) {
-    if (openParts[region] > 0 && (!paused.get(region) || heldBack.get(region))) {
+    if (openParts[region] > 0 && !paused.get(region)) {
       paused.set(region);
-      heldBack.clear(region);
       if (waiting.isEmpty()) {
         loop.after(WriteMessage.RETRY_AFTER_WAIT, () -> resendAll(waiting));
       }
@@ -364,7 +306,6 @@ final class Retransmitter {
   void resendSoon(int region) {
     if (openParts[region] > 0) {
       paused.set(region);
-      heldBack.clear(region);
       if (due.isEmpty()) {
         arrangeResend();
       }
@@ -397,7 +338,10 @@ final class Retransmitter {
         Math.max(1, Math.round((double) (nowNanos - sweptNanos) / GatewayNode.SWEEP.toNanos()));
     sweptNanos = nowNanos;
     long freedBytes = 0;
-    destinations.peers().forEach(peer -> peer.lagging = false);
+    for (Peer peer : destinations.peers()) {
+      peer.lagging = false;
+      peer.stalledBytes = 0;
+    }
     long doubtNanos = settings.doubtAfter().toNanos();
     long resendNanos = settings.resendAfter().toNanos();
     for (Cut cut : cuts.values()) {
@@ -441,6 +385,11 @@ final class Retransmitter {
     }
     long ageNanos = nowNanos - cut.nanos;
     destinations.stalled[region] = ageNanos >= settings.admissionDeadline().toNanos() / 2;
+    if (destinations.stalled[region]) {
+      Peer leader = leaderOf(region);
+      long shareBytes = Admission.windowBytes(leader, settings) / Admission.REGION_SHARES;
+      leader.stalledBytes += Math.max(0, destinations.unansweredBytes(region) - shareBytes);
+    }
     if (network.busyWith(leaderOf(region).address)) {
       // The parts may still be on the wire.
       delay.resentNanos = nowNanos;
@@ -479,7 +428,6 @@ final class Retransmitter {
     long nowNanos = loop.nowNanos();
     regions.and(paused);
     paused.andNot(regions);
-    heldBack.andNot(regions);
     regions.stream()
         .forEach(
             region -> {
@@ -492,7 +440,7 @@ final class Retransmitter {
     for (Cut cut : cuts.values()) {
       for (int part = 0; part < cut.parts(); part++) {
         int region = cut.region(part);
-        if (regions.get(region) && !paused.get(region) && cut.isOpen(part)) {
+        if (regions.get(region) && cut.isOpen(part)) {
           delayOf(region, nowNanos).resentCut = cut.number;
           addToFrame(cut, part);
         }

@@ -57,9 +57,6 @@ final class Write {
   /** Once admitted: why some of its rows were abandoned. */
   @Nullable String doubt;
 
-  /** Whether several cuts refer to its rows, which must then keep their places. */
-  boolean inPieces;
-
   /** The most runs that its cut holds of it. */
   private int runs;
 

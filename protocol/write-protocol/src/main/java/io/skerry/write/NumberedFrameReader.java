@@ -33,7 +33,8 @@ public final class NumberedFrameReader {
   private static final int REQUEST = 5;
 
   private static final int VALUES_BYTES = 6;
-  private static final int PART_INTS = 7;
+  private static final int IS_PACKED = 7;
+  private static final int PART_INTS = 8;
 
   private final ForeignRows rows;
   private final Map<Integer, Refusal> refusals = new HashMap<>();
@@ -149,6 +150,16 @@ public final class NumberedFrameReader {
     return refusals.isEmpty() ? null : refusals.get(part);
   }
 
+  /** Whether its definitions came packed, which only a cluster of format level 7 allows. */
+  public boolean isPacked(int part) {
+    return heads[part * PART_INTS + IS_PACKED] != 0;
+  }
+
+  /** See {@link ForeignRows#define}. The text counts from the part's first. */
+  public void define(int part, int text, Numbering own, ByteWriter definitions) {
+    rows.define(firstText(part) + text, own, definitions);
+  }
+
   /** See {@link ForeignRows#touch}. */
   public long touchTexts(int part, Numbering own, int step) {
     return rows.touch(firstText(part), firstText(part + 1), own, step);
@@ -193,7 +204,17 @@ public final class NumberedFrameReader {
     heads[at + REQUEST] = 0;
     heads[at + SAMPLE_BYTES] = in.readVarInt();
     heads[at + SAMPLE] = in.skip(heads[at + SAMPLE_BYTES]);
-    rows.readTexts(in, in.readCount());
+    int textBytes = in.readCount();
+    boolean packed =
+        textBytes == 1
+            && new Slice(in.array(), in.position(), 1).equals(NumberedFrameWriter.PACKED);
+    heads[at + IS_PACKED] = packed ? 1 : 0;
+    if (packed) {
+      in.skip(textBytes);
+      rows.readPackedTexts(in.readSized());
+    } else {
+      rows.readTexts(in, textBytes);
+    }
     heads[at + PART_INTS + FIRST_TEXT] = rows.textCount();
     if (heads[at + KNOWN_TEXTS] < 0) {
       throw new MalformedException("a part knows more texts than a table holds");

@@ -4,24 +4,30 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.NumberedRows;
+import io.skerry.rows.PackedTexts;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the parts of a {@link WriteMessage.Numbered} frame. Reusable.
  *
  * <pre>
  * part    = region:varint gap:varint rows:varint spelled:varint numbering:varint known:varint
- *           sample:sized definitions:sized row*
+ *           sample:sized (definitions:sized | 0x01 0xFF packed:sized) row*
  * request = part:varint {@link NumberRequest}
  * </pre>
  *
  * <p>The rows are {@link NumberedRows}. Numbers below {@code known} are those that the leader has
  * told under the id {@code numbering}, and the later ones stand for the part's definitions. A gap
  * is the frame's cut less that of the part which this one follows, or 0 for none. {@code spelled}
- * is the size that the rows would have with their keys, and the sample has some of those keys.
+ * is the size that the rows would have with their keys, and the sample has some of those keys. From
+ * format level 7 the definitions may be {@link PackedTexts}.
  */
 public final class NumberedFrameWriter {
   /** A leader learns which keys are hot from one key in so many spelled bytes. */
   public static final int BYTES_PER_SAMPLE = 32 << 10;
+
+  /** Stands in for definitions that are packed. No text with its length is this one byte. */
+  static final Slice PACKED = Slice.of(new byte[] {(byte) 0xFF});
 
   private static final int KEPT_BYTES = 2 << 20;
 
@@ -47,6 +53,9 @@ public final class NumberedFrameWriter {
 
   /** Whether the part in hand may have a sample or definitions. */
   private boolean hasTexts;
+
+  /** Null unless the part in hand has its definitions packed. */
+  private @Nullable PackedTexts packed;
 
   public NumberedFrameWriter() {
     this(new Texts());
@@ -106,6 +115,21 @@ public final class NumberedFrameWriter {
     return texts.definitions;
   }
 
+  /** Has the part in hand pack what it will {@link #define}. */
+  public void packDefinitions() {
+    packed = new PackedTexts();
+    definitions().write(PACKED);
+  }
+
+  /** Takes the part's next text that gets a number. */
+  public void define(Slice text) {
+    if (packed == null) {
+      definitions().writeSized(text);
+    } else {
+      packed.append(text);
+    }
+  }
+
   /** Asks for the numbers of the part's first definitions. */
   public void ask(NumberRequest request) {
     requests.writeVarInt(partCount - 1);
@@ -130,11 +154,16 @@ public final class NumberedFrameWriter {
     ByteWriter definitions = texts.definitions;
     int rowBytes = parts.size() - rowsOffset;
     int shift = sizedBytes(sample) + sizedBytes(definitions) - NO_TEXTS_BYTES;
+    shift += packed == null ? 0 : Bytes.varLongSize(packed.size()) + packed.size();
     byte[] array = parts.reserve(shift);
     System.arraycopy(array, rowsOffset, array, rowsOffset + shift, rowBytes);
     parts.setSize(rowsOffset - NO_TEXTS_BYTES);
     parts.writeSized(sample);
     parts.writeSized(definitions);
+    if (packed != null) {
+      parts.writeSized(packed.all());
+      packed = null;
+    }
     parts.setSize(parts.size() + rowBytes);
     sample.reset();
     definitions.reset();

@@ -9,6 +9,7 @@ import io.skerry.base.format.Feature;
 import io.skerry.base.format.Since;
 import io.skerry.logclient.AppendRecords;
 import io.skerry.rows.DeltaRowsWriter;
+import io.skerry.rows.PackedTexts;
 
 /**
  * A reusable view of a part as the log holds it.
@@ -28,6 +29,8 @@ import io.skerry.rows.DeltaRowsWriter;
  * each flush below format level 4. Its definitions join the table in order. It has a {@link Place}
  * where version 4 has a {@link TablePlace}, and version 2 has neither. Version 1 has a batch after
  * its third number.
+ *
+ * <p>Version 5, from format level 7, is version 4 with its definitions as {@link PackedTexts}.
  *
  * <p>From format level 6, bit 4 of {@code version} says that the entry is {@link #isRanked}.
  */
@@ -67,6 +70,7 @@ public final class PartEntry {
   public record TablePlace(Start start, int numbering, int first, int table, int checksum) {}
 
   private static final Start[] STARTS = Start.values();
+  private static final int PACKED_VERSION = 5;
   private static final int TABLE_VERSION = 4;
   private static final int VERSION = 3;
   private static final int UNPLACED_VERSION = 2;
@@ -82,6 +86,7 @@ public final class PartEntry {
   private long generation;
   private long cut;
   private boolean usesTable;
+  private boolean packed;
   private Start start = Start.NOTHING;
   private int table;
   private int definitionsLength;
@@ -138,7 +143,19 @@ public final class PartEntry {
     return out.slice();
   }
 
-  /** The same with provisional numbers, and at least one definition. */
+  /** The same with at least one definition, as {@link PackedTexts}. */
+  public static Slice withPacked(TablePlace place, Slice definitions) {
+    Slice entry = withoutPart(place, definitions);
+    entry.array()[entry.offset()] += PACKED_VERSION - TABLE_VERSION;
+    return entry;
+  }
+
+  /** Whether an entry is far more work than its size says. */
+  public static boolean isPacked(Slice entry) {
+    return (entry.array()[entry.offset()] & (RANKED - 1)) == PACKED_VERSION;
+  }
+
+  /** One that is no part, with provisional numbers and at least one definition. */
   public static Slice withoutPart(Place place, Slice definitions) {
     ByteWriter out = new ByteWriter();
     writeSender(out, VERSION, 0, 0, 0);
@@ -183,13 +200,14 @@ public final class PartEntry {
     int first = in.readByte();
     int version = first & (RANKED - 1);
     ranked = (first & RANKED) != 0;
-    usesTable = version == TABLE_VERSION;
+    packed = version == PACKED_VERSION;
+    usesTable = packed || version == TABLE_VERSION;
     boolean placed = usesTable || version == VERSION;
     numbered = placed || version == UNPLACED_VERSION;
     if (!numbered && version != BATCH_VERSION) {
       throw new MalformedException(
           "found a log entry of version %d where this release reads up to %d"
-              .formatted(version, TABLE_VERSION));
+              .formatted(version, PACKED_VERSION));
     }
     slot = in.readVarInt();
     generation = in.readVarLong();
@@ -286,7 +304,8 @@ public final class PartEntry {
   }
 
   public Slice definitions() {
-    return new Slice(in.array(), definitionsOffset, definitionsLength);
+    Slice stored = new Slice(in.array(), definitionsOffset, definitionsLength);
+    return packed ? PackedTexts.unpack(stored) : stored;
   }
 
   /** As {@link io.skerry.rows.DeltaRows}, in any version that is {@link #numbered}. */

@@ -38,8 +38,7 @@
  *
  * <p>Every reply carries the node's whole {@link io.skerry.write.Room}, so a lost one costs
  * nothing. Room governs admission only: what was admitted is sent regardless, and a leader logs it
- * whatever the state of its memory. Only a write that is too large for one entry waits for room
- * between its pieces.
+ * whatever the state of its memory.
  *
  * <p>A room says nothing of regions that its node does not lead. So when a region was closed at its
  * last leader, or that leader's connection broke, or the gateway is new, it admits nothing for it

@@ -1,5 +1,6 @@
 package io.skerry.ingest.otlp;
 
+import io.skerry.base.format.Feature;
 import io.skerry.ingest.body.Input;
 import io.skerry.ingest.output.Output;
 import io.skerry.ingest.output.PointWriter;
@@ -27,7 +28,7 @@ public final class OtlpParser {
       input.copy(OtlpJson.toProtobuf(input));
       input.finish(labels);
     }
-    output.allowDividing();
+    output.allowAbridging(settings.has(Feature.PACKED_KEYS));
     String warning = new OtlpWalk(input, new PointWriter(output, labels), rows, settings).parse();
     return output.build().with(rows.takeDataPoints(), warning);
   }

@@ -49,7 +49,8 @@ public final class Output {
 
   private int rowsBytesMax = Limits.ROWS_BYTES;
   private int causesMax = CAUSES_KEPT;
-  private boolean mayBeDivided;
+  private boolean mayBeAbridged;
+  private boolean mayBePacked;
   private int rowCount;
   private int rejected;
   private String replicaLabel = "";
@@ -82,11 +83,14 @@ public final class Output {
   }
 
   /**
-   * Lets one region's pass it too, and the gateway then stores them as several batches. The limit
-   * of {@link #allowRows} is now on their memory, in which alike keys are abridged.
+   * Makes the limit of {@link #allowRows} one on their memory, in which alike keys are abridged.
+   *
+   * @param packs whether a region's share counts with its keys {@linkplain RoutedRows#packsKeys
+   *     packed}
    */
-  public void allowDividing() {
-    mayBeDivided = true;
+  public void allowAbridging(boolean packs) {
+    mayBeAbridged = true;
+    mayBePacked = packs;
     rows.allowAbridging();
   }
 
@@ -179,8 +183,8 @@ public final class Output {
   }
 
   private void checkLimits() {
-    int spelledMax = mayBeDivided ? Limits.SPELLED_BYTES : rowsBytesMax;
-    if (mayBeDivided && rows.heapBytes() > rowsBytesMax) {
+    int spelledMax = mayBeAbridged ? RegionShares.SPELLED_BYTES_MAX : rowsBytesMax;
+    if (mayBeAbridged && rows.heapBytes() > rowsBytesMax) {
       throw BodyException.overLimit("the memory for the request's rows", rowsBytesMax, "bytes");
     } else if (rows.batchBytes() > spelledMax) {
       throw BodyException.overLimit(
@@ -272,8 +276,9 @@ public final class Output {
   }
 
   private Parsed checked(RoutedRows built) {
-    if (rows.batchBytes() > Limits.ROWS_BYTES && mayBeDivided) {
-      built = built.divisiblePast(Limits.ROWS_BYTES);
+    if (rows.batchBytes() > Limits.ROWS_BYTES && mayBePacked) {
+      built = built.withPackedKeys(true);
+      RegionShares.checkPacked(built, partitioner, effort);
     } else if (rows.batchBytes() > Limits.ROWS_BYTES) {
       RegionShares.check(built, partitioner);
     }
@@ -284,7 +289,7 @@ public final class Output {
   void resetRows() {
     rows.reset();
     rowCount = 0;
-    if (mayBeDivided) {
+    if (mayBeAbridged) {
       rows.allowAbridging();
     }
   }
@@ -293,7 +298,8 @@ public final class Output {
     effort.reset();
     causesMax = CAUSES_KEPT;
     rowsBytesMax = Limits.ROWS_BYTES;
-    mayBeDivided = false;
+    mayBeAbridged = false;
+    mayBePacked = false;
     rows.reset();
     causes.clear();
     rowCount = 0;

@@ -67,7 +67,7 @@ final class KnownRows {
         known.add(schema, kept, rows.key(row), rows.nanos(row), values(row, fields, without));
       }
     }
-    return known.build().divisiblePast(rows.batchBytesMax());
+    return known.build().withPackedKeys(rows.packsKeys());
   }
 
   private Slice values(int row, int fields, BitSet without) {

@@ -11,14 +11,12 @@ import org.junit.jupiter.api.Test;
 
 class KnownRowsTest {
   @Test
-  void whatIsLeftOfAWriteMayBeDividedAsTheWriteMight() {
+  void whatIsLeftOfAWriteHasItsKeysPackedIfTheWriteHad() {
     var partitioner = new Partitioner(1, List.of());
     var batch = new BatchBuilder().point("m", Map.of("id", "1"), 1, 1.5).build();
     RoutedRows rows = RoutedRows.of(batch, partitioner);
 
-    assertThat(new KnownRows(rows.divisiblePast(1000)).build(partitioner).batchBytesMax())
-        .isEqualTo(1000);
-    assertThat(new KnownRows(rows).build(partitioner).batchBytesMax())
-        .isEqualTo(RoutedRows.UNDIVIDED);
+    assertThat(new KnownRows(rows.withPackedKeys(true)).build(partitioner).packsKeys()).isTrue();
+    assertThat(new KnownRows(rows).build(partitioner).packsKeys()).isFalse();
   }
 }

@@ -4,6 +4,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
 import io.skerry.storage.services.Turns;
+import io.skerry.write.PartEntry;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -80,7 +81,7 @@ final class EntryQueue {
   }
 
   private boolean isLarge(Slice entry) {
-    return entry.length() > WHOLE_PAGES * memory.pageBytes();
+    return entry.length() > WHOLE_PAGES * memory.pageBytes() || PartEntry.isPacked(entry);
   }
 
   private void askForTurn() {

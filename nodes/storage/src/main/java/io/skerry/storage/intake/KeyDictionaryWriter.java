@@ -8,6 +8,7 @@ import io.skerry.lsm.SeriesTable;
 import io.skerry.rows.HashedRows;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Numbering;
+import io.skerry.rows.PackedTexts;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
 import io.skerry.write.NumberAnswer;
@@ -315,6 +316,53 @@ final class KeyDictionaryWriter {
         numbers.slice(0, Integer.BYTES * request.texts()));
   }
 
+  /** Whether {@link #defineAhead} must come before a part's {@link #write}. */
+  boolean mustDefineAhead(NumberedFrameReader parts, int part) {
+    return parts.isPacked(part) && parts.bytes(part) > memory.definitionsPerRegionBytes();
+  }
+
+  /**
+   * The entries that number a part's new texts, each twice, a page at a time and packed. They add
+   * no point, so the part's own entry is small and still has all of its rows.
+   */
+  List<Slice> defineAhead(NumberedFrameReader parts, int part, int nextId) {
+    if (!ofTable) {
+      // A manifest may have to spell provisional texts out, and so many would end them anyway.
+      end();
+    }
+    Numbering numbering = open(nextId);
+    List<Slice> entries = new ArrayList<>();
+    ByteWriter page = new ByteWriter();
+    for (int text = 0; text < parts.spelledTexts(part); page.reset()) {
+      int first = unrepeated.length() > 0 ? firstUnrepeated : numbering.count();
+      page.write(unrepeated);
+      unrepeated = Slice.EMPTY;
+      int repeatedBytes = page.size();
+      while (text < parts.spelledTexts(part) && page.size() < memory.pageBytes()) {
+        parts.define(part, text++, numbering, page);
+      }
+      definedBytes += page.size() - repeatedBytes;
+      if (page.size() > 0) {
+        Slice packed = PackedTexts.pack(page.slice());
+        entries.add(PartEntry.withPacked(place(nextStart(), first), packed));
+        entries.add(PartEntry.withPacked(place(Start.NOTHING, first), packed));
+        start = Start.NOTHING;
+      }
+    }
+    return entries;
+  }
+
+  /** The numbering of the next entry, which takes this id if it {@link #begin}s. */
+  private Numbering open(int nextId) {
+    if (own == null) {
+      own = new Numbering();
+      ofTable = provisionalTexts == null;
+    }
+    id = begin() ? nextId : id;
+    tableStart = start == Start.AFRESH ? id : tableStart;
+    return own;
+  }
+
   /**
    * Writes the entry of a part that will be logged, with the help of two empty writers. Numbers
    * that {@link #begin} take the given id. Returns those of the texts that the part spells out.
@@ -326,13 +374,7 @@ final class KeyDictionaryWriter {
       ByteWriter definitions,
       ByteWriter rows,
       ByteWriter entry) {
-    if (own == null) {
-      own = new Numbering();
-      ofTable = provisionalTexts == null;
-    }
-    Numbering numbering = own;
-    id = begin() ? nextId : id;
-    tableStart = start == Start.AFRESH ? id : tableStart;
+    Numbering numbering = open(nextId);
     int first = numbering.count();
     WriteMessage.Frame frame = arrival.frame();
     NumberedFrameReader parts = arrival.parts();
@@ -369,12 +411,13 @@ final class KeyDictionaryWriter {
       PartEntry.write(entry, frame, begin(), new PartEntry.Place(id, from), definitions, rows);
     }
     start = Start.NOTHING;
-    if (defines
+    boolean grown = defines || parts.isPacked(part);
+    if (grown
         && numbering.isFull(
             services.settings().tableTexts(),
             ofTable ? memory.tableTextBytes() : memory.definitionsPerRegionBytes())) {
       end();
-    } else if (defines || repeats || (translates() && parts.spelledTexts(part) > 0)) {
+    } else if (grown || repeats || (translates() && parts.spelledTexts(part) > 0)) {
       measure();
     }
     return numbers;

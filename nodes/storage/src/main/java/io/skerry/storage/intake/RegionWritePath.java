@@ -325,6 +325,12 @@ public final class RegionWritePath {
       onDefining();
     }
     long definedBefore = numbers.definedBytes();
+    if (numbers.mustDefineAhead(arrival.parts(), part)) {
+      numbers
+          .defineAhead(arrival.parts(), part, nextNumbering())
+          .forEach(each -> append(each, null, 0));
+      onDefining();
+    }
     Slice entry = arrival.encode(part, numbers, numbers.begin() ? nextNumbering() : 0);
     if (arrival.frame().ranked()) {
       PartEntry.markRanked(entry);

@@ -25,25 +25,26 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A write that one region stores in pieces, with a fault between two of them. */
-final class WriteInPiecesTest {
+/** A write whose keys are defined in many entries before its rows, with a fault at any moment. */
+final class PackedWriteTest {
   enum Fault {
+    NONE,
     MOVE,
     SPLIT,
-    POWER_LOSS,
-    CUT_OFF
+    POWER_LOSS
   }
 
   private static final Duration PATIENCE = ofSeconds(60);
-  private static final int BATCH_BYTES = 300_000;
   private static final String PADDING = "x".repeat(1000);
-  private static final int ROWS = BATCH_BYTES / PADDING.length() + 100;
+  private static final int ROUNDS = 6;
+  private static final int ROWS = 3000;
 
-  /** The last rows correct the first, so the pieces' order shows. */
+  /** The last rows correct the first, so their order shows. */
   private static final int SERIES = ROWS - 50;
 
   private final List<WriteResult> results = new ArrayList<>();
@@ -52,7 +53,7 @@ final class WriteInPiecesTest {
 
   @ParameterizedTest
   @EnumSource
-  void itIsAcknowledgedOnlyWhenWholeAndAResendCompletesIt(Fault fault) throws IOException {
+  void itShowsWholeOrNotAtAll(Fault fault) throws IOException {
     var spec = new ClusterSpec("test", 1, List.of("site"), SimWorld.spec(1, 1, 3).founders());
     var shape = new Shape(3, 2, 1, 1, 1, 1, 0, 16 << 20, 0);
     cluster = new SimCluster(fault.ordinal() + 1, shape, LogSettings.defaults(), spec);
@@ -62,36 +63,54 @@ final class WriteInPiecesTest {
     var operator = new Operator(cluster);
     operator.await(new AdminRequest.Move(0, "s1"), PATIENCE, _ -> true);
 
-    // The last pieces are lost until the fault has happened.
-    int[] framesLeft = {3};
-    world
-        .network()
-        .addFilter((_, _, sent) -> !(sent instanceof WriteMessage.Numbered) || framesLeft[0]-- > 0);
-    write();
-    world.runFor(ofMillis(1500));
-    assertThat(stored()).hasSizeBetween(1, SERIES - 1);
-    assertThat(results).isEmpty();
-    switch (fault) {
-      case MOVE -> operator.await(new AdminRequest.Move(0, "s2"), PATIENCE, this::succeeded);
-      case SPLIT -> operator.await(new AdminRequest.Split(0), PATIENCE, this::succeeded);
-      case POWER_LOSS -> {
-        world.host("s1").losePower();
-        cluster.start(world.host("s1"));
-      }
-      case CUT_OFF -> {
-        assertThat(awaitResult()).isInstanceOf(WriteResult.InDoubt.class);
-        framesLeft[0] = Integer.MAX_VALUE;
-        write();
-      }
-    }
-    framesLeft[0] = Integer.MAX_VALUE;
-
-    assertThat(awaitResult()).isInstanceOf(WriteResult.Stored.class);
     Map<Integer, Double> expected = new TreeMap<>();
     for (int row = 0; row < ROWS; row++) {
       expected.put(row % SERIES, (double) row);
     }
-    assertThat(stored()).isEqualTo(expected);
+    int[] largestFrame = {0};
+    world
+        .network()
+        .addFilter(
+            (_, _, sent) -> {
+              if (sent instanceof WriteMessage.Numbered(var frame)) {
+                largestFrame[0] = Math.max(largestFrame[0], frame.parts().length());
+              }
+              return true;
+            });
+    var random = new Random(fault.ordinal());
+    for (int round = 0; round < ROUNDS; round++) {
+      write(round);
+      world.runFor(ofMillis(random.nextInt(12)));
+      switch (fault) {
+        case NONE -> {
+          for (; results.isEmpty(); world.runFor(ofMillis(1))) {
+            assertThat(stored(round).size()).isIn(0, SERIES);
+          }
+        }
+        case MOVE ->
+            operator.await(
+                new AdminRequest.Move(0, "s" + (2 - round % 2)), PATIENCE, this::succeeded);
+        case SPLIT -> {
+          int region =
+              RegionLayout.load(world.cluster(), world.store()).leaves().min().orElseThrow();
+          operator.await(new AdminRequest.Split(region), PATIENCE, this::succeeded);
+        }
+        case POWER_LOSS -> {
+          for (SimHost host : world.hosts(Role.STORAGE)) {
+            host.losePower();
+            cluster.start(host);
+          }
+        }
+      }
+      while (!(awaitResult() instanceof WriteResult.Stored)) {
+        assertThat(stored(round).size()).isIn(0, SERIES);
+        write(round);
+      }
+    }
+    for (int round = 0; round < ROUNDS; round++) {
+      assertThat(stored(round)).isEqualTo(expected);
+    }
+    assertThat(largestFrame[0]).isLessThan(ROWS * PADDING.length() / 5);
   }
 
   private boolean succeeded(AdminReply reply) {
@@ -103,34 +122,48 @@ final class WriteInPiecesTest {
     return results.removeFirst();
   }
 
-  private void write() {
+  private void write(int round) {
     BatchBuilder batch = new BatchBuilder();
     for (int row = 0; row < ROWS; row++) {
       int id = row % SERIES;
-      batch.point("m", Map.of("id", "" + id, "pad", PADDING, "site", "s" + id), 1, (double) row);
+      batch.point(
+          "m",
+          Map.of("id", "" + id, "pad", PADDING, "round", "" + round, "site", "s" + id),
+          1,
+          (double) row);
     }
     SimHost host = world.hosts(Role.GATEWAY).getFirst();
     GatewayNode gateway = (GatewayNode) cluster.node(host);
-    RoutedRows rows =
-        RoutedRows.of(batch.build(), gateway.partitioner()).divisiblePast(BATCH_BYTES);
+    RoutedRows rows = RoutedRows.of(batch.build(), gateway.partitioner()).withPackedKeys(true);
     host.post(() -> gateway.write(rows, results::add));
   }
 
   /** Each series' one value, by its id. */
-  private Map<Integer, Double> stored() throws IOException {
+  private Map<Integer, Double> stored(int round) throws IOException {
     Map<Integer, Double> values = new TreeMap<>();
+    int[] leaves = RegionLayout.load(world.cluster(), world.store()).leaves().toArray();
+    int[] unread = {leaves.length};
     Leaders.forEachRegion(
         cluster,
-        RegionLayout.load(world.cluster(), world.store()).leaves().toArray(),
+        leaves,
         (_, snapshot) -> {
+          unread[0]--;
           try (SeriesCursor cursor = snapshot.open(Selection.of(), ScanGuard.NONE)) {
             while (cursor.next()) {
+              if (!cursor.key().toLabels().get("round").equals("" + round)) {
+                continue;
+              }
               assertThat(cursor.points().size()).isEqualTo(1);
               int id = Integer.parseInt(cursor.key().toLabels().get("id"));
               assertThat(values.put(id, cursor.points().number(0))).isNull();
             }
           }
         });
+    if (unread[0] > 0) {
+      // A region has no leader yet.
+      world.runFor(ofMillis(500));
+      return stored(round);
+    }
     return values;
   }
 }
