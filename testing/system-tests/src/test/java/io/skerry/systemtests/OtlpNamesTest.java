@@ -67,6 +67,27 @@ class OtlpNamesTest {
     }
   }
 
+  @Test
+  void aProcessKeepsItsSeriesThroughAFinalizeAndARestore(@TempDir Path dir) throws Exception {
+    String request = withCommandLine(counter("orders"));
+    String series;
+    try (LocalCluster _ = startSaved("0.9.0", dir)) {
+      assertThat(post("g1", request)).isEqualTo("{}");
+      series = seriesOf("orders");
+      cluster.client().post("/admin/upgrade/finalize");
+      assertThat(post("g1", request)).isEqualTo("{}");
+      assertThat(seriesOf("orders")).isEqualTo(series).contains("otel_resource");
+      skerry("backup", "--to=" + dir.resolve("copy"));
+    }
+    String store = "--store=" + dir.resolve("new");
+    Programs.run(Programs.skerry(), "restore", "--from=" + dir.resolve("copy"), store);
+    try (LocalCluster restored = LocalCluster.start(dir.resolve("second"), "--small " + store)) {
+      cluster = restored;
+      assertThat(post("g1", request)).isEqualTo("{}");
+      assertThat(seriesOf("orders")).isEqualTo(series);
+    }
+  }
+
   private LocalCluster startSaved(String name, Path dir) throws Exception {
     String saved = "src/test/resources/clusters/" + name + "/saved.tar.gz";
     Programs.run("tar", "-xzf", saved, "-C", "" + dir);

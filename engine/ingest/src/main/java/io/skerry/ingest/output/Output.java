@@ -276,11 +276,9 @@ public final class Output {
   }
 
   private Parsed checked(RoutedRows built) {
-    if (rows.batchBytes() > Limits.ROWS_BYTES && mayBePacked) {
-      built = built.withPackedKeys(true);
-      RegionShares.checkPacked(built, partitioner, effort);
-    } else if (rows.batchBytes() > Limits.ROWS_BYTES) {
-      RegionShares.check(built, partitioner);
+    if (rows.batchBytes() > Limits.ROWS_BYTES) {
+      built = mayBePacked ? built.withPackedKeys(true) : built;
+      RegionShares.check(built, partitioner, effort);
     }
     return new Parsed(built, rejected, List.copyOf(causes));
   }

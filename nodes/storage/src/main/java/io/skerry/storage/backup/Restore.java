@@ -3,6 +3,7 @@ package io.skerry.storage.backup;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.DigestKey;
 import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.SettingsStore;
@@ -166,7 +167,7 @@ public final class Restore {
             manifests,
             settings,
             erasures.deletesFor(cluster, listed, draft, manifests, copier.workforce()));
-    ClusterSettings audited = handOnAudit(placed, listed.lastId());
+    ClusterSettings audited = handOnAudit(DigestKey.handedOn(placed, original), listed.lastId());
     SettingsStore.update(
         draft,
         _ -> audited.has(Splits.SETTING) ? audited.with(Splits.SETTING, layout.splits()) : audited);
