@@ -48,6 +48,8 @@ Both go by the name, and so also catch a Prometheus histogram whose own name end
 
 ## A share that fits no log entry
 
+This describes 0.9.0. Such a share is now [logged whole](otlp-batches-whole.md).
+
 Exact names shrink that service's keys, but an upgraded cluster keeps them, and a batch of 8,192 points can pass 48 MiB either way.
 
 | Option | Against it |
