@@ -4,11 +4,11 @@ Found by an independent test of the clients. Of two containers of one image, the
 
 **Cause.** `info` matched by job, instance and the hash of the descriptions, and took the newest. Resources that differ in any other attribute have the same three.
 
-**Fix.** `InfoFit` leaves out another db's info series, and an OTLP resource's that contradicts the series. Of the rest it takes the one of which the series lacks fewest labels, and then shares most.
+**Fix.** `TargetInfos` leaves out another db's info series, and an OTLP resource's that contradicts the series. Of the rest it takes the one of which the series lacks fewest labels, and then shares most.
 A resource with no hash is known by the series having all of its labels. Other info series behave as in Prometheus, where a label of the series may differ from its target's.
 
 **Not chosen.** A hash of all attributes would rename every stored series.
 
-**Cost.** Each series is compared with each info series of its job, instance and hash. A sum that has dropped the labels which tell resources apart still gets the newest of those that fit best.
+**Cost.** A series is compared with those info series of its job that share its value of the label which varies most. The first version compared it with all, which is quadratic for a fleet. A sum that has dropped the labels which tell resources apart still gets the newest of those that fit best.
 
 **Test.** `SendersLabelsTest.infoGivesNoSeriesTheLabelsOfAnotherResourceOrDb` and `infoOfAScrapedTargetIsThatOfItsDb`.

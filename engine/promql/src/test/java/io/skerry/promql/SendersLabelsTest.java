@@ -7,6 +7,7 @@ import io.skerry.series.Labels;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -100,6 +101,19 @@ class SendersLabelsTest {
         .isEqualTo(describe(run(store, "max without (sdk) (m)", true)));
     assertThat(describe(run(store, "count by (sdk) (info(m))", true)))
         .containsExactly(hash.isEmpty() ? "{}=6.0" : "{sdk=\"r\"}=6.0");
+  }
+
+  /** A look at each pair would take minutes. */
+  @Test
+  @Timeout(60)
+  void infoOfAFleetWithOneJobTakesTimeInStepWithIt() {
+    for (int meter = 0; meter < 30_000; meter++) {
+      Labels resource = Labels.of("job", "meters", "meter", "m" + meter, "otel_resource", "r");
+      store.add(resource.with("__name__", "m"), 0, 1);
+      store.add(resource.with("__name__", "target_info").with("sdk", "c"), 0, 1);
+    }
+    assertThat(describe(run(store, "sum by (sdk) (info(m))", true)))
+        .containsExactly("{sdk=\"c\"}=30000.0");
   }
 
   @Test

@@ -20,7 +20,10 @@ public final class InfoLabels {
 
   /** The same with the label that tells apart OTLP's resources of one job and instance. */
   private static final Grouping RESOURCE =
-      new Grouping(false, List.of("instance", "job", InfoFit.RESOURCE_LABEL));
+      new Grouping(false, List.of("instance", "job", TargetInfos.RESOURCE_LABEL));
+
+  private static final Grouping TENANTS_RESOURCE =
+      new Grouping(false, List.of("db", "instance", "job", TargetInfos.RESOURCE_LABEL, "rp"));
 
   private final List<Matcher> onName;
   private final List<Matcher> onData;
@@ -48,14 +51,21 @@ public final class InfoLabels {
       }
     }
     byTarget.remove(Labels.EMPTY);
+    Map<Labels, TargetInfos> byTenant = new HashMap<>();
     try (var result = new RowSet(Row.SAME_LABELS, budget)) {
       for (Row row : rows) {
         budget.check();
         if (onName.stream().allMatch(matcher -> matcher.matches(row.labels().metric()))) {
           result.add(row, row);
         } else {
-          List<Row> ofTarget = byTarget.getOrDefault(RESOURCE.of(row.labels()), List.of());
-          divide(row, InfoFit.candidates(row.labels(), ofTarget), result);
+          Labels own = row.labels();
+          TargetInfos ofTarget =
+              byTenant.computeIfAbsent(
+                  TENANTS_RESOURCE.of(own),
+                  _ ->
+                      new TargetInfos(
+                          byTarget.getOrDefault(RESOURCE.of(own), List.of()), own, budget));
+          divide(row, ofTarget.of(own), result);
         }
       }
       return result.rows();
