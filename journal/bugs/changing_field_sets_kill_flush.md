@@ -8,8 +8,10 @@
 
 **Fix.** `SharedCuts` cuts such series wherever the set of writing streams changes, so all chunks between two cuts share one run. It does so only once a file's runs take 2 MiB, and only for a key where that takes a third less heap.
 
-**Weighed, and not built.** A charge for each further stream would have to grow with the rows of the key's *first* stream, which the hot path does not count. Ending a file by its heap would still write files many times their buffer.
+Keys that alternate between sets at random times still took a flush 12 to 18 times their buffer. So `Overlaps` charges each row of a key's further streams whose schema shares a name with another. The charge counts towards the flush's heap, and a buffer is frozen when it reaches that budget.
 
-**Cost.** Such keys have small chunks until a merge joins them. Files of rows with single corrections fell from 2.0 to 0.23 times their buffer. By estimate, streams that alternate at random times can still take a flush about ten times their buffer, where `flushBytes` expects three.
+**Weighed, and not built.** A charge alone would have to grow with the rows of the key's *first* stream, which the hot path does not count. Ending a file by its heap would still write files many times their buffer.
 
-**Test.** `ManyFieldSetsTest.overlappingSetsDoNotGiveEachSeriesItsOwnTimes` and `aCorrectionOfEachFieldDoesNotEither`.
+**Cost.** Such keys have small chunks until a merge joins them. A hot region whose keys each send several overlapping sets is flushed at as little as half its usual size. From its third schema on, each name in a buffer takes 48 bytes more. Files of rows with single corrections fell from 2.0 to 0.23 times their buffer.
+
+**Test.** `ManyFieldSetsTest.overlappingSetsDoNotGiveEachSeriesItsOwnTimes` and `aCorrectionOfEachFieldDoesNotEither`, and `FlushHeapTest.soIsOneWhoseKeysAlternateBetweenOverlappingSetsOfFields`.

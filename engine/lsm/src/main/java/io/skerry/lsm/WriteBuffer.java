@@ -30,6 +30,9 @@ public final class WriteBuffer {
   /** A file is no larger than its rows, and is built in arrays that double and are then copied. */
   private static final int FLUSH_HEAP_PER_BYTE = 3;
 
+  /** The most that was measured, for keys that alternate between overlapping sets of fields. */
+  private static final int OVERLAP_HEAP_PER_BYTE = 16;
+
   /** All rows may be one stream's, which a flush orders by time. */
   private static final int FLUSH_HEAP_PER_ROW = 16;
 
@@ -147,7 +150,13 @@ public final class WriteBuffer {
     long rows = inbox == null ? 0 : inbox.rowCount();
     return FLUSH_HEAP_PER_LABEL * labels
         + FLUSH_HEAP_PER_ROW * rows
-        + FLUSH_HEAP_PER_BYTE * memoryBytes;
+        + FLUSH_HEAP_PER_BYTE * memoryBytes
+        + overlapBytes();
+  }
+
+  /** The part of the {@link #flushBytes} for series that several sets of fields share, so far. */
+  public long overlapBytes() {
+    return inbox == null ? 0 : Math.min(inbox.overlapBytes(), OVERLAP_HEAP_PER_BYTE * memoryBytes);
   }
 
   /** The rows that it has not taken, if any. It must be frozen. */

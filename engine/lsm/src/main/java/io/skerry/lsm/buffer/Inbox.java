@@ -50,6 +50,7 @@ public final class Inbox {
   private volatile int rowCount;
   private volatile int schemaCount;
   private volatile long labelCount;
+  private volatile long overlapBytes;
 
   public Inbox(TableKeys keys, Spellings spellings) {
     table = new RowTable(keys, spellings);
@@ -164,6 +165,11 @@ public final class Inbox {
     return rowCount;
   }
 
+  /** What a flush may take for their {@link Overlaps}. */
+  public long overlapBytes() {
+    return overlapBytes;
+  }
+
   /** Their schemas. */
   public int schemaCount() {
     return schemaCount;
@@ -200,6 +206,7 @@ public final class Inbox {
     rowCount = table.rowCount();
     schemaCount = table.schemaCount();
     labelCount = table.labelCount();
+    overlapBytes = table.overlaps().flushBytes();
   }
 
   /** Grows or empties the array, and says whether the bytes now fit. */

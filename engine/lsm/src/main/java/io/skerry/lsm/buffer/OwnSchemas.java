@@ -23,6 +23,8 @@ final class OwnSchemas {
 
   private static final int ENTRY_BYTES = 24;
 
+  final Overlaps overlaps = new Overlaps();
+
   private final NumberedTexts texts;
   private final Spellings spellings;
   private final ByteKeyTable bytes = new ByteKeyTable();
@@ -52,7 +54,7 @@ final class OwnSchemas {
    * row and its schema.
    */
   long heapBytes() {
-    return bytes.heapBytes() + starts.heapBytes() + otherBytes;
+    return bytes.heapBytes() + starts.heapBytes() + overlaps.heapBytes() + otherBytes;
   }
 
   Schemas now() {
@@ -138,6 +140,7 @@ final class OwnSchemas {
         spellings.report(names.keptApart(renamed.length() - 1));
       }
     }
+    overlaps.onSchemaAdded(now());
     return own;
   }
 }

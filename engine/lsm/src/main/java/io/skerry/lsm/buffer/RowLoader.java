@@ -137,6 +137,7 @@ final class RowLoader {
   private boolean findOthers(RowTable table, int size) {
     boolean foundAll = true;
     StreamIndex index = table.streams();
+    Overlaps overlaps = table.overlaps();
     for (int at = 0; at < size; at++) {
       ownSchemas[at] = table.ownSchema(schemas[others[at]]);
     }
@@ -169,6 +170,9 @@ final class RowLoader {
       }
       groups[row] = Streams.group(index.records(), stream);
       slots[row] = Streams.slot(index.records(), stream);
+      if (overlaps.mayCome() && stream != StreamIndex.streamIn(index.firstOfKey()[keys[row]])) {
+        overlaps.addRow(Streams.schema(index.records(), stream));
+      }
     }
     return foundAll;
   }

@@ -44,6 +44,10 @@ final class SharedCuts {
     this.timesOfStream = timesOfStream;
   }
 
+  static long heapOfCut(int chunks) {
+    return HEAP_PER_RUN + (long) HEAP_PER_CHUNK * chunks;
+  }
+
   /** Takes in a series, by the numbers of the streams that write it. */
   void addSeries(int[] writers) {
     long set = 0;
@@ -85,7 +89,7 @@ final class SharedCuts {
     int cuts = 0;
     for (int at = 0; at < count; at++) {
       if (at == 0 || sets[at] != sets[at - 1]) {
-        heapCut += HEAP_PER_RUN + (long) HEAP_PER_CHUNK * chunks[at];
+        heapCut += heapOfCut(chunks[at]);
         times[cuts++] = times[at];
       }
     }

@@ -91,7 +91,9 @@ public final class Buffer {
 
   private boolean hasRoom(WriteBuffer buffer) {
     resize(buffer.memoryBytes());
-    return !buffer.isFull() && !buffer.hasLabelsFor(memory.flushHeapBytes() / 2);
+    return !buffer.isFull()
+        && buffer.overlapBytes() < memory.flushHeapBytes()
+        && !buffer.hasLabelsFor(memory.flushHeapBytes() / 2);
   }
 
   /** Keeps what is appended from now on out of snapshots, until {@link #showAll}. */
