@@ -10,6 +10,7 @@ import io.skerry.ingest.lines.LineParser;
 import io.skerry.ingest.otlp.OtlpEncoding;
 import io.skerry.ingest.otlp.OtlpParser;
 import io.skerry.ingest.otlp.OtlpSettings;
+import io.skerry.ingest.output.FieldSets;
 import io.skerry.ingest.output.Output;
 import io.skerry.ingest.output.RevisedKeys;
 import io.skerry.ingest.remote.RemoteWriteParser;
@@ -124,7 +125,7 @@ public final class WriteParser {
       @Nullable BucketRows buckets) {
     load(body, gzip, labels);
     output.allowRows(repeatingRowsBytes);
-    return JsonLinesParser.parse(input, output, precision, revision, buckets);
+    return checked(JsonLinesParser.parse(input, output, precision, revision, buckets));
   }
 
   /** Parses OpenTelemetry's metrics. What the result counts as rejected are data points. */
@@ -140,7 +141,13 @@ public final class WriteParser {
   }
 
   private Parsed revised(Parsed plain) {
-    return revision == RevisionMarks.PLAIN ? plain : RevisedKeys.of(plain, revision, output);
+    return checked(
+        revision == RevisionMarks.PLAIN ? plain : RevisedKeys.of(plain, revision, output));
+  }
+
+  private static Parsed checked(Parsed parsed) {
+    FieldSets.check(parsed.rows().schemas());
+    return parsed;
   }
 
   private void load(Slice body, boolean gzip, RequestLabels labels) {

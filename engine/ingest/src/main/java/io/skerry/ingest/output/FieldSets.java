@@ -10,11 +10,11 @@ import java.util.Set;
  * Each different set of fields takes about a kilobyte of a write buffer, and each of its names a
  * hundred bytes more. A log entry is applied whole, so only the request's size can bound that.
  */
-final class FieldSets {
+public final class FieldSets {
   private FieldSets() {}
 
   /** Throws {@link BodyException} if there are too many. The list may have repeats. */
-  static void check(Schema[] schemas) {
+  public static void check(Schema[] schemas) {
     if (schemas.length <= Limits.FIELD_SETS && namesIn(schemas) <= Limits.FIELD_SET_NAMES) {
       return;
     }

@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -382,6 +383,25 @@ class LineProtocolTest {
     assertThat(parse(gzip(Arrays.copyOf(blank, Limits.BODY_BYTES)), true).rejected()).isZero();
     assertThatThrownBy(() -> parse(gzip(blank), true))
         .isInstanceOfSatisfying(BodyException.class, bad -> assertThat(bad.tooLarge()).isTrue());
+  }
+
+  @Test
+  void aRequestHasOnlySoManyDifferentSetsOfFields() {
+    IntFunction<String> own = line -> "h" + line + "_a v=0 1";
+    assertThat(parseLines(Limits.FIELD_SETS, own).rejected()).isZero();
+    assertThatThrownBy(() -> parseLines(Limits.FIELD_SETS + 1, own))
+        .hasMessageContaining("100000 different metrics or sets of fields");
+    assertThat(parseLines(300_000, line -> own.apply(line % 50_000)).rejected()).isZero();
+
+    String fields = repeat(5000, "f%d=0");
+    assertThat(parseLines(500, line -> "h" + line % 400 + " " + fields).rejected()).isZero();
+    assertThatThrownBy(() -> parseLines(401, line -> "h" + line + " " + fields))
+        .isInstanceOfSatisfying(BodyException.class, bad -> assertThat(bad.tooLarge()).isTrue());
+  }
+
+  private Parsed parseLines(int count, IntFunction<String> line) {
+    String body = IntStream.range(0, count).mapToObj(line).collect(Collectors.joining("\n"));
+    return parse(body.getBytes(UTF_8), false);
   }
 
   private static String repeat(int count, String format) {
