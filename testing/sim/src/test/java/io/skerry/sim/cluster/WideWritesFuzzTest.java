@@ -1,0 +1,28 @@
+package io.skerry.sim.cluster;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Run it with {@code JAZZER_FUZZ=1 mvn -Dquick -pl testing/sim -am package
+ * -Dtest=WideWritesFuzzTest}. Otherwise it is off, as its agent would slow the other tests.
+ */
+@EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
+final class WideWritesFuzzTest {
+  static Stream<byte[]> seeds() {
+    return IntStream.range(0, 60).mapToObj(seed -> WideWritesTest.choices(seed % 6, seed));
+  }
+
+  @MethodSource("seeds")
+  @Timeout(60)
+  @FuzzTest(maxDuration = "10m")
+  void whatIsAcceptedIsReadBack(byte[] choices) {
+    if (choices != null) {
+      var _ = WideWrite.check(choices);
+    }
+  }
+}
