@@ -70,14 +70,19 @@ public record RollupMark(long resolutionMillis, Readers readers, Column column) 
     }
   }
 
-  /** Whether a key, or a mark alone, ends with one. */
+  /**
+   * Whether a key, or a mark alone, ends with one. Up to 0.9.0 a sender could forge a mark. One
+   * that no rollup can have is read as a replica's, so that its series can be found and deleted.
+   */
   public static boolean ends(byte[] key, int offset, int length) {
     int end = offset + length;
     return length >= BYTES
         && key[end - 1] == LAST
         && key[end - BYTES + 2] == FIRST
         && key[end - BYTES + 1] == BYTES - 2
-        && key[end - BYTES] == 0;
+        && key[end - BYTES] == 0
+        && Byte.toUnsignedInt(key[end - 3]) < Readers.BY_CODE.length
+        && Byte.toUnsignedInt(key[end - 2]) < Column.BY_CODE.length;
   }
 
   /** The one that a key ends with, if any. */

@@ -9,13 +9,19 @@ import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.DeltaRows;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Schema;
+import io.skerry.series.Matcher;
+import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesSnapshot;
 import io.skerry.storage.data.LoggedPoints;
 import io.skerry.storage.services.StorageSettings;
 import io.skerry.write.PartEntry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -73,6 +79,56 @@ class MalformedKeysTest {
     rig.lead("s3", 0);
     write(MALFORMED, 3, 2);
     assertFlushesAndShowsTheRest();
+  }
+
+  /** The same hole could also give labels in any order, of any bytes, and with any mark. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void noKeyStopsFlushesOrReads(int seed) {
+    var random = new Random(seed);
+    List<String> texts =
+        List.of(
+            "\0",
+            "\2db",
+            "\1a",
+            "\1b",
+            "\201\0a",
+            "\1\377",
+            "\1\0",
+            "\10__name__",
+            "\2a\377",
+            "\3\375\0\377",
+            "\3\375\1\377",
+            "\7\376\1\0\0\0\1\377",
+            "\7\376\1xx\0\3\377",
+            "\7\376\1xxxx\377",
+            "\2\0\7");
+    for (int nanos = 1; nanos <= 12; nanos++) {
+      for (int keys = 0; keys < 10; keys++) {
+        var key = new StringBuilder();
+        random
+            .ints(2L * random.nextInt(1, 4), 0, texts.size())
+            .forEach(at -> key.append(texts.get(at)));
+        write(key.toString(), nanos, 1);
+      }
+      assertThat(soundPointsShown()).isEqualTo(sound);
+      rig.flush(0);
+    }
+    rig.runMillis(10_000);
+    assertThat(soundPointsShown()).isEqualTo(sound);
+  }
+
+  /** Reads all series, and their labels. */
+  private Set<String> soundPointsShown() {
+    try (SeriesSnapshot snapshot = rig.pin("s1", 0, false).orElseThrow();
+        SeriesCursor all = snapshot.open(Selection.of(), ScanGuard.NONE)) {
+      while (all.next()) {
+        assertThat(all.key().toLabels().toString()).contains("kwh");
+        assertThat(all.points()).isNotNull();
+      }
+      return Devices.pointsOf(
+          snapshot.open(Selection.of(Matcher.equal("device", "0")), ScanGuard.NONE));
+    }
   }
 
   @Test
