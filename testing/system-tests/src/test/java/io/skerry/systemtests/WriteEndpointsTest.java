@@ -100,6 +100,16 @@ class WriteEndpointsTest {
         .isEqualTo(IntStream.range(0, 30_000).boxed().toList());
   }
 
+  /** The times of each would last for six seconds. */
+  @Test
+  void aRefusedRequestGivesItsTimesBack() throws Exception {
+    var lines = BodyPublishers.ofString("no fields\n" + "r v=1\n".repeat(750_000));
+    for (int repeat = 0; repeat < 3; repeat++) {
+      var post = request("/api/v3/write_lp?accept_partial=false").POST(lines);
+      assertProblem(send(post.build()), 400, 0, "accept_partial");
+    }
+  }
+
   private static String numberedLines(String start, int first, int count) {
     return String.join(
         "\n", IntStream.range(first, first + count).mapToObj(n -> start + n).toList());

@@ -6,7 +6,9 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The times that requests give to their lines without a timestamp. Two threads or gateways can read
@@ -35,6 +37,9 @@ final class ArrivalTimes {
 
   private static final int DENSE_LANES = 128;
 
+  /** So one token gets 80 of the first lanes, a second that floods too 16, and a third 4. */
+  private static final int HELD_PER_FREE_LANE = 4;
+
   /** A request whose first time would be further ahead is refused. */
   private static final long AHEAD_NANOS_MAX = 2_000_000_000;
 
@@ -45,6 +50,9 @@ final class ArrivalTimes {
 
   /** For each lane, the round from which it is free. */
   private final long[] freeRounds = new long[LANES];
+
+  /** The token that took each lane last. */
+  private final @Nullable String[] holders = new String[LANES];
 
   private long latestReading;
   private long setBacks;
@@ -58,19 +66,81 @@ final class ArrivalTimes {
   }
 
   /** Rising times from about now, by their number. Throws a 503 if too many are taken. */
-  synchronized IntToLongFunction reserve(GatewayIdentity gateway, int count) {
+  synchronized Times reserve(GatewayIdentity gateway, String token, int count) {
     followClock();
     long own = (gateway.slot() + SLOTS * (gateway.generation() + setBacks)) % PERIOD_NANOS;
     long now = (latestReading - own) / PERIOD_NANOS;
     int width = count > SPACED_MAX ? DENSE_LANES : 1;
-    long first = width > 1 ? firstDense(now) : firstFree(now, count == 1 ? LANES : SPACED_LANES);
+    long first =
+        width > 1
+            ? firstDense(now)
+            : firstFree(now, count == 1 ? _ -> true : spacedLanesFor(token, now));
     if ((first - now) * PERIOD_NANOS > AHEAD_NANOS_MAX) {
       throw new HttpException(
           503, "lines without a timestamp come faster than they can get times; send timestamps");
     }
     int lane = (int) (first % LANES);
-    Arrays.fill(freeRounds, lane, lane + width, first / LANES + Math.ceilDiv(count, width));
-    return turn -> (first + turn % width) * PERIOD_NANOS + (turn / width) * ROUND_NANOS + own;
+    var times = new Times(first, width, own, first / LANES + Math.ceilDiv(count, width));
+    Arrays.fill(freeRounds, lane, lane + width, times.endRound);
+    holders[lane] = token;
+    return times;
+  }
+
+  /** One request's. */
+  final class Times implements IntToLongFunction {
+    private final long first;
+    private final int width;
+    private final long own;
+    private final long endRound;
+    private final long setBacksThen = setBacks;
+    private final int lane;
+    private final long[] earlierRounds;
+    private final @Nullable String earlierHolder;
+
+    private Times(long first, int width, long own, long endRound) {
+      this.first = first;
+      this.width = width;
+      this.own = own;
+      this.endRound = endRound;
+      lane = (int) (first % LANES);
+      earlierRounds = Arrays.copyOfRange(freeRounds, lane, lane + width);
+      earlierHolder = holders[lane];
+    }
+
+    @Override
+    public long applyAsLong(int turn) {
+      return (first + turn % width) * PERIOD_NANOS + (turn / width) * ROUND_NANOS + own;
+    }
+
+    /** Frees them unless others follow in their lanes. Call it once, and only if none is stored. */
+    void giveBack() {
+      synchronized (ArrivalTimes.this) {
+        for (int at = 0; at < width && setBacks == setBacksThen; at++) {
+          if (freeRounds[lane + at] == endRound) {
+            freeRounds[lane + at] = earlierRounds[at];
+            holders[lane + at] = earlierHolder;
+          }
+        }
+      }
+    }
+  }
+
+  /** A token that holds its share waits in its own lanes, so that the next finds a free one. */
+  private IntPredicate spacedLanesFor(String token, long now) {
+    int free = 0;
+    int held = 0;
+    for (int lane = 0; lane < SPACED_LANES; lane++) {
+      free += isBusy(lane, now) ? 0 : 1;
+      held += isBusy(lane, now) && token.equals(holders[lane]) ? 1 : 0;
+    }
+    boolean takesAny = held == 0 || held < HELD_PER_FREE_LANE * free;
+    return lane ->
+        lane < SPACED_LANES && (takesAny || (isBusy(lane, now) && token.equals(holders[lane])));
+  }
+
+  /** Whether its next period is taken. */
+  private boolean isBusy(int lane, long now) {
+    return freeRounds[lane] * LANES + lane >= now + LANES;
   }
 
   private void followClock() {
@@ -83,12 +153,12 @@ final class ArrivalTimes {
     latestReading = Math.max(latestReading, now);
   }
 
-  /** The first free period, from this one on, in the first so many lanes. */
-  private long firstFree(long from, int lanes) {
+  /** The first free period, from this one on, in some of the lanes. */
+  private long firstFree(long from, IntPredicate lanes) {
     long first = Long.MAX_VALUE;
     for (long period = from; period < Math.min(first, from + LANES); period++) {
       int lane = (int) (period % LANES);
-      if (lane < lanes) {
+      if (lanes.test(lane)) {
         first = Math.min(first, Math.max(period, freeRounds[lane] * LANES + lane));
       }
     }

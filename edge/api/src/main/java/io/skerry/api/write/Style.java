@@ -130,6 +130,22 @@ sealed interface Style {
     }
   }
 
+  /** Runs a task before it tells that nothing was stored. */
+  record Undoing(Style words, Runnable undo) implements Style {
+    @Override
+    public void stored(HttpExchange exchange, int points, int rejected, String causes) {
+      words.stored(exchange, points, rejected, causes);
+    }
+
+    @Override
+    public void failed(HttpExchange exchange, int status, String cause) {
+      if (status != 504) {
+        undo.run();
+      }
+      words.failed(exchange, status, cause);
+    }
+  }
+
   /** Tells of success, on the loop, no sooner than at a time of the loop's clock. */
   record Delayed(Style words, Loop loop, long dueNanos) implements Style {
     @Override

@@ -46,6 +46,7 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,7 +69,6 @@ public final class WriteApi {
   private static final int NOTES_MAX = 1024;
 
   private final ArrivalTimes arrivalTimes = new ArrivalTimes(InstantSource.system());
-  private final LineClock lineClock = new GatewayClock();
   private final Semaphore notes = new Semaphore(NOTES_MAX);
   private final Loop loop;
   private final ClusterSpec cluster;
@@ -204,15 +204,21 @@ public final class WriteApi {
   }
 
   private HttpHandler lines(Precision byDefault) {
-    Decoder decoder =
-        (parser, parameters, body) ->
-            parser.lineProtocol(
-                body,
-                parameters.isGzip(),
-                parameters.precision(byDefault),
-                parameters.labels(),
-                lineClock);
-    return exchange -> write(InfluxHandshake.announce(exchange), decoder, Style.LINES);
+    return exchange -> {
+      var clock = new RequestClock(exchange.caller().name());
+      Decoder decoder =
+          (parser, parameters, body) ->
+              parser.lineProtocol(
+                  body,
+                  parameters.isGzip(),
+                  parameters.precision(byDefault),
+                  parameters.labels(),
+                  clock);
+      write(
+          InfluxHandshake.announce(exchange),
+          decoder,
+          new Style.Undoing(Style.LINES, clock::giveBack));
+    };
   }
 
   private void remoteWrite(HttpExchange exchange) {
@@ -306,7 +312,22 @@ public final class WriteApi {
     return Math.max(stated, body.length());
   }
 
-  private final class GatewayClock implements LineClock {
+  /** It is used by one thread at a time, as its request is handed on. */
+  private final class RequestClock implements LineClock {
+    private final String token;
+    private ArrivalTimes.@Nullable Times times;
+
+    RequestClock(String token) {
+      this.token = token;
+    }
+
+    void giveBack() {
+      if (times != null) {
+        times.giveBack();
+        times = null;
+      }
+    }
+
     @Override
     public long nowNanos() {
       return arrivalTimes.nowNanos();
@@ -318,7 +339,10 @@ public final class WriteApi {
       if (self == null) {
         throw new HttpException(503, link.explain("the gateway is starting"));
       }
-      return arrivalTimes.reserve(self, count);
+      // A request that was broken off is parsed again.
+      giveBack();
+      times = arrivalTimes.reserve(self, token, count);
+      return times;
     }
   }
 

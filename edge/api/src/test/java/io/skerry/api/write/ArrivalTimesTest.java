@@ -61,7 +61,7 @@ class ArrivalTimesTest {
     for (int request = 0; request < 1500; request++) {
       now = now.plusNanos(random.nextInt(4) == 0 ? random.nextInt(20_000_000) - 200_000 : 0);
       int count = List.of(1, 1, 2, 1 + random.nextInt(2 * SPACED_MAX)).get(random.nextInt(4));
-      IntToLongFunction run = times.reserve(GATEWAY, count);
+      IntToLongFunction run = times.reserve(GATEWAY, "a", count);
       assertThat(run.applyAsLong(0)).isGreaterThan(times.nowNanos() - 5000);
       long gap = count <= SPACED_MAX ? 1_000_000 : 1;
       assertThat(IntStream.range(0, count))
@@ -73,10 +73,50 @@ class ArrivalTimesTest {
   @ParameterizedTest
   @ValueSource(ints = {SPACED_MAX, 100_000})
   void aFloodOfOneSeriesIsRefusedAndDelaysNoPlainSender(int count) {
-    assertThatThrownBy(() -> IntStream.range(0, 400).forEach(_ -> times.reserve(GATEWAY, count)))
+    assertThatThrownBy(
+            () -> IntStream.range(0, 400).forEach(_ -> times.reserve(GATEWAY, "a", count)))
         .isInstanceOfSatisfying(
             HttpException.class, refusal -> assertThat(refusal.status()).isEqualTo(503));
     assertThat(one(times, GATEWAY)).isLessThan(100 * SECOND + 2_000_000);
+  }
+
+  @Test
+  void aTokenThatFloodsLeavesLanesToAnother() {
+    assertThatThrownBy(
+            () -> IntStream.range(0, 400).forEach(_ -> times.reserve(GATEWAY, "a", SPACED_MAX)))
+        .isInstanceOf(HttpException.class);
+
+    assertThat(times.reserve(GATEWAY, "b", 2).applyAsLong(0)).isLessThan(100 * SECOND + 2_000_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SPACED_MAX, 100_000})
+  void timesThatAreGivenBackDelayNobody(int count) {
+    IntStream.range(0, 400).forEach(_ -> times.reserve(GATEWAY, "a", count).giveBack());
+
+    assertThat(times.reserve(GATEWAY, "a", count).applyAsLong(0))
+        .isLessThan(100 * SECOND + 2_000_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void givingBackFreesNoTimeOfAnotherRequest(int seed) {
+    var random = new Random(seed);
+    Set<Long> kept = new HashSet<>();
+    List<ArrivalTimes.Times> refused = new ArrayList<>();
+    for (int request = 0; request < 3000; request++) {
+      now = now.plusNanos(random.nextInt(400_000));
+      int count = random.nextInt(30) == 0 ? SPACED_MAX + 1 : 1 + random.nextInt(100);
+      var run = times.reserve(GATEWAY, "t" + random.nextInt(3), count);
+      if (random.nextBoolean()) {
+        refused.add(run);
+      } else {
+        assertThat(IntStream.range(0, count)).allMatch(turn -> kept.add(run.applyAsLong(turn)));
+      }
+      if (refused.size() > 5) {
+        refused.remove(random.nextInt(refused.size())).giveBack();
+      }
+    }
   }
 
   private static List<Long> three(ArrivalTimes of, GatewayIdentity gateway) {
@@ -84,6 +124,6 @@ class ArrivalTimesTest {
   }
 
   private static long one(ArrivalTimes of, GatewayIdentity gateway) {
-    return of.reserve(gateway, 1).applyAsLong(0);
+    return of.reserve(gateway, "a", 1).applyAsLong(0);
   }
 }
