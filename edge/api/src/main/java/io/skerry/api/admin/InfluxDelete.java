@@ -217,7 +217,8 @@ record InfluxDelete(
     JsonNode body;
     try {
       body =
-          JsonMapper.shared()
+          // A shared mapper would keep the name of every member that it has met.
+          new JsonMapper()
               .reader()
               .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
               .readTree(bytes.array(), bytes.offset(), bytes.length());

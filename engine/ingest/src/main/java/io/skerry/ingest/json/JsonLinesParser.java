@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
 
 /**
  * The JSON lines that Skerry and VictoriaMetrics export: {@code {"metric":{…},"values":[…],
@@ -57,6 +56,7 @@ public final class JsonLinesParser {
   private final Map<String, String> labels = new HashMap<>();
   private final ByteWriter values = new ByteWriter();
   private final ByteWriter timestamps = new ByteWriter();
+  private final JsonDialect dialect = new JsonDialect();
   private final ValueReader reader = new ValueReader();
   private @Nullable String replicaLabel;
   private String spelling = "";
@@ -64,6 +64,10 @@ public final class JsonLinesParser {
   private int valueCount;
   private boolean wholeIsInteger;
   private boolean mayBeSeconds;
+
+  /** Made-up times often count milliseconds from 0, and so pass through those readings. */
+  private boolean allMayBeMinutesOrHours;
+
   private boolean hasBuckets;
 
   private JsonLinesParser(
@@ -107,8 +111,7 @@ public final class JsonLinesParser {
       }
       points.effort().step();
       new BareInfinities().respell(text, start, end);
-      try (JsonParser json =
-          JsonDialect.FACTORY.createParser(ObjectReadContext.empty(), text, start, end - start)) {
+      try (JsonParser json = dialect.open(text, start, end - start)) {
         while (json.nextToken() != null) {
           readSeries(json, new Slice(text, start, end - start));
           addPoints();
@@ -142,6 +145,7 @@ public final class JsonLinesParser {
     int valuesOffset = 0;
     wholeIsInteger = false;
     mayBeSeconds = false;
+    allMayBeMinutesOrHours = true;
     hasBuckets = false;
     replicaLabel = null;
     revision = requestsRevision;
@@ -194,6 +198,13 @@ public final class JsonLinesParser {
             ? "it says that it has milliseconds, but the precision is another"
             : "a timestamp looks like seconds; give the precision as s, or as ms if it is in 1970");
     int timestampCount = timestamps.size() / Long.BYTES;
+    expect(
+        milliseconds
+            || precision != Precision.PRESUMED_MILLISECONDS
+            || timestampCount == 0
+            || !allMayBeMinutesOrHours,
+        "the timestamps look like minutes or hours; give the precision as m or h, or as ms if they"
+            + " are in 1970");
     if (valueCount != timestampCount) {
       throw new Flaw("it has " + valueCount + " values and " + timestampCount + " timestamps");
     }
@@ -239,9 +250,7 @@ public final class JsonLinesParser {
   private void readValuesAgain(Slice rest) throws Flaw {
     values.reset();
     valueCount = 0;
-    try (JsonParser json =
-        JsonDialect.FACTORY.createParser(
-            ObjectReadContext.empty(), rest.array(), rest.offset(), rest.length())) {
+    try (JsonParser json = dialect.open(rest.array(), rest.offset(), rest.length())) {
       json.nextToken();
       readValues(json);
     }
@@ -261,6 +270,7 @@ public final class JsonLinesParser {
       long unit =
           precision == Precision.AUTO ? Precision.guessNanos(Math.abs(time)) : precision.nanos();
       mayBeSeconds |= Precision.looksLikeSeconds(time);
+      allMayBeMinutesOrHours &= Precision.looksLikeMinutesOrHours(time);
       long bound = (Limits.TIMESTAMP - 1) / unit;
       expect(time >= -bound && time <= bound, Output.TIME_OUT_OF_RANGE);
       timestamps.writeLong(isWhole ? time * unit : toNanos(json.getDecimalValue(), unit));

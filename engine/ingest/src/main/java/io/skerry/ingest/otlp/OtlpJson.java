@@ -23,7 +23,6 @@ import java.util.Map;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
 
 /**
  * Rewrites OTLP's JSON as its protobuf, token by token. The protobuf library would first build a
@@ -64,9 +63,7 @@ public final class OtlpJson {
     if (!Words.isUtf8(input.array(), 0, input.end())) {
       throw BodyException.undecodable(Output.NOT_UTF8);
     }
-    try (JsonParser json =
-        JsonDialect.FACTORY.createParser(
-            ObjectReadContext.empty(), input.array(), 0, input.end())) {
+    try (JsonParser json = new JsonDialect().open(input.array(), 0, input.end())) {
       return new OtlpJson(json).request();
     } catch (JacksonException broken) {
       throw notOtlp(broken.getOriginalMessage());

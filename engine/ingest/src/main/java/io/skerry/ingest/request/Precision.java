@@ -35,12 +35,10 @@ public enum Precision {
   private static final long LATEST_HOURS = 788_928;
 
   private static final List<String> COARSER_UNITS =
-      Stream.of("h", "m", "s", "ms", "us")
-          .map(
-              unit ->
-                  "with no precision the timestamp is in nanoseconds, and so in 1970; add precision=%s to the URL, or precision=ns if 1970 is meant"
-                      .formatted(unit))
-          .toList();
+      Stream.of("s", "ms", "us").map(Precision::objection).toList();
+
+  private static final String IN_MINUTES = objection("m");
+  private static final String IN_HOURS = objection("h");
 
   private final long nanos;
 
@@ -73,17 +71,26 @@ public enum Precision {
     return time >= 1_000_000_000 && time < AUTO_BOUND;
   }
 
+  /** Whether a timestamp would be from 2001 to 2060 in one of these units. */
+  public static boolean looksLikeMinutesOrHours(long time) {
+    return time < 60 * LATEST_HOURS && (looksLikeHours(time) || looksLikeHours(time / 60));
+  }
+
+  private static boolean looksLikeHours(long time) {
+    return time >= EARLIEST_HOURS && time < LATEST_HOURS;
+  }
+
+  private static String objection(String unit) {
+    return "with no precision the timestamp is in nanoseconds, and so in 1970; add precision=%s to the URL, or precision=ns if 1970 is meant"
+        .formatted(unit);
+  }
+
   /** Why a timestamp is not taken as nanoseconds: in a coarser unit it is a clock's reading. */
   public static @Nullable String objectionToNanos(long time) {
-    if (time < EARLIEST_SECONDS) {
-      for (int unit = 0; unit < 2; unit++, time /= 60) {
-        if (time >= EARLIEST_HOURS && time < LATEST_HOURS) {
-          return COARSER_UNITS.get(unit);
-        }
-      }
-      return null;
+    if (looksLikeMinutesOrHours(time)) {
+      return looksLikeHours(time) ? IN_HOURS : IN_MINUTES;
     }
-    for (int unit = 2; unit < COARSER_UNITS.size(); unit++, time /= 1000) {
+    for (int unit = 0; unit < COARSER_UNITS.size(); unit++, time /= 1000) {
       if (time >= EARLIEST_SECONDS && time < AUTO_BOUND) {
         return COARSER_UNITS.get(unit);
       }

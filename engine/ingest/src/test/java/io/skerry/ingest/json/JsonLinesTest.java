@@ -74,6 +74,21 @@ class JsonLinesTest {
   }
 
   @Test
+  void aLineWhoseTimesAllLookLikeMinutesOrHoursNeedsAPrecision() {
+    String line = "{%s'metric':{'__name__':'m'},'values':[1,1],'timestamps':[%s]}\n";
+    Parsed parsed =
+        parse(
+            line.formatted("", "499888,499889")
+                + line.formatted("", "29993329,29993330")
+                + line.formatted("", "0,600000")
+                + line.formatted("'milliseconds':true,", "499888,499889"),
+            RequestLabels.NONE);
+
+    assertThat(parsed.causes()).hasSize(2).allMatch(cause -> cause.contains("minutes or hours"));
+    assertThat(Point.all(parsed)).hasSize(4);
+  }
+
+  @Test
   void aLoneNanWithoutQuotesIsAStaleMarker() {
     String line =
         "{'metric':{'__name__':'m'},'values':[5,NaN,5,NaN,NaN,5,'NaN',5,NaN],'timestamps':[1,2,3,4,5,6,7,8,9]}";
