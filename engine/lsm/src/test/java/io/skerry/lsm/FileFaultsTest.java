@@ -279,6 +279,28 @@ final class FileFaultsTest {
   }
 
   @Test
+  void youngFilesThatOutgrowTheCacheAreNotFetchedWholeAgainAndAgain() throws IOException {
+    fixtures.wallMillis = 0;
+    FileStore writer = fixtures.start(UNCACHED);
+    List<FileInfo> files = new ArrayList<>();
+    for (int file = 0; file < 20; file++) {
+      files.add(write(writer, "f" + file, 200, 200).withSerial(file));
+    }
+    long bytes = files.getFirst().bytes();
+    var view =
+        fixtures
+            .start(DISK_ONLY.withDiskCacheBytes(17 * bytes))
+            .view(files, List.of(), 0, () -> {});
+    double fetchedBefore = 0;
+    for (int refresh = 0; refresh < 5; refresh++) {
+      fetchedBefore = fixtures.metrics.sum("skerry_file_fetched_bytes_total");
+      assertThat(Model.read(view, Selection.of(Matcher.equal("device", "d7")))).hasSize(1);
+    }
+
+    assertThat(fixtures.metrics.sum("skerry_file_fetched_bytes_total")).isEqualTo(fetchedBefore);
+  }
+
+  @Test
   void aMergeFetchesEachSmallFileOnce() throws IOException {
     FileStore writer = fixtures.start(UNCACHED);
     List<FileInfo> files = List.of(write(writer, "a", 100, 100), write(writer, "b", 100, 100));

@@ -36,7 +36,7 @@ final class HungCacheDiskTest implements Disk.Impatient {
 
   @Test
   void itIsOnlyAMissAndAPurgeStillLeavesNothing() throws IOException {
-    var cache = new DiskCache(disk(), 1 << 20, fixtures.metrics.gauge("bytes", "Cached"));
+    var cache = new DiskCache(disk(), 1 << 20, fixtures.metrics.gauge("bytes", "Cached"), () -> 0);
     var objects =
         new CachedObjects(
             fixtures.objects, cache, new LocalFiles(cache, () -> 0), fixtures.metrics);
@@ -59,9 +59,19 @@ final class HungCacheDiskTest implements Disk.Impatient {
   }
 
   @Test
+  void aCopyThatIsAskedForMeanwhileIsKept() {
+    var cache = new DiskCache(disk(), 1 << 20, fixtures.metrics.gauge("bytes", "Cached"), () -> 0);
+    cache.put("a", 0, Slice.of(new byte[100]));
+    hung = true;
+    assertThat(cache.read("a", 0, 100)).isEmpty();
+    hung = false;
+    assertThat(cache.read("a", 0, 100)).isPresent();
+  }
+
+  @Test
   void aSpilledFileIsLostByOneLongStallButNotByTwoBriefOnes() throws IOException {
     long[] nanos = {0};
-    var cache = new DiskCache(disk(), 1 << 20, fixtures.metrics.gauge("bytes", "Cached"));
+    var cache = new DiskCache(disk(), 1 << 20, fixtures.metrics.gauge("bytes", "Cached"), () -> 0);
     var local = new LocalFiles(cache, () -> nanos[0]);
     List<String> lost = new ArrayList<>();
     local.onLost(lost::add);

@@ -27,7 +27,8 @@ final class LateFetchTest {
                 duringAFetch.remove().run();
               }
             });
-    var disk = new DiskCache(fixtures.disk(), 1 << 20, fixtures.metrics.gauge("bytes", "Cached"));
+    var disk =
+        new DiskCache(fixtures.disk(), 1 << 20, fixtures.metrics.gauge("bytes", "Cached"), () -> 0);
     CachedObjects objects =
         new CachedObjects(store, disk, new LocalFiles(disk, () -> 0), fixtures.metrics);
 

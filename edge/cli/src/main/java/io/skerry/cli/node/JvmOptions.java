@@ -185,6 +185,24 @@ public final class JvmOptions {
       description = "Favour a small footprint over speed, to fit many nodes on one machine.")
   boolean small;
 
+  /** Those of {@code SKERRY_JAVA_OPTS}, but for its {@code -Xmx}. */
+  private final List<String> extra = new ArrayList<>();
+
+  public JvmOptions() {
+    this(System.getenv().getOrDefault("SKERRY_JAVA_OPTS", ""));
+  }
+
+  /** An {@code -Xmx} is the default of {@code --heap}, so that the other sizes follow from it. */
+  JvmOptions(String javaOptions) {
+    for (String option : javaOptions.split("\\s+", -1)) {
+      if (option.matches("-Xmx[1-9]\\d{0,11}[kKmMgG]?")) {
+        heap = new ByteSize.OrZero().convert(option.substring("-Xmx".length()));
+      } else if (!option.isEmpty()) {
+        extra.add(option);
+      }
+    }
+  }
+
   /**
    * Shrinks a default heap and buffer to the memory of the container or machine, which would
    * otherwise kill the node as it takes its heap. Returns what to tell the operator, if anything.
@@ -237,8 +255,6 @@ public final class JvmOptions {
 
   /** The options, with those in {@code SKERRY_JAVA_OPTS} last so that they win. */
   public List<String> forNode(RoleOptions role, Machine machine) {
-    List<String> extra =
-        List.of(System.getenv().getOrDefault("SKERRY_JAVA_OPTS", "").split("\\s+"));
     boolean touched = extra.contains(PRE_TOUCH);
     long growth =
         machine == Machine.OWN && !touched && !isCollectorChosen() ? role.growthBytes() : 0;
@@ -308,7 +324,7 @@ public final class JvmOptions {
         options.add("-XX:TrimNativeHeapInterval=30000");
       }
     }
-    extra.stream().filter(option -> !option.isEmpty()).forEach(options::add);
+    options.addAll(extra);
     return options;
   }
 

@@ -40,6 +40,17 @@ class JvmOptionsTest {
   }
 
   @Test
+  void anXmxCountsAsTheHeap() {
+    var jvm = new JvmOptions("-Xmx4g -Dother=1");
+    var gateway = new GatewayOptions();
+    assertThat(jvm.fitTo(64L << 30, gateway)).isEmpty();
+    assertThat(jvm.forNode(gateway, Machine.OWN))
+        .contains("-Dother=1")
+        .filteredOn(option -> option.matches("-Xm[sx].*"))
+        .containsExactly("-Xmx4096m", "-Xms4096m");
+  }
+
+  @Test
   void aStorageNodesYoungGenerationGrowsWithItsHeap() {
     var storage = new StorageOptions();
     storage.writeBuffer = new ByteSize(4L << 30);

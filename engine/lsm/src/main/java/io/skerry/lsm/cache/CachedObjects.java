@@ -100,10 +100,13 @@ public final class CachedObjects {
             });
   }
 
-  /** Like {@link #read}, but a miss brings the whole object, which others are about to read. */
+  /**
+   * Like {@link #read}, but a miss brings the whole object if there is {@linkplain #hasIdleRoomFor
+   * idle room}, since others are about to read it.
+   */
   public <T> T readFromWhole(
       String object, int size, int offset, int length, Miss miss, Function<Slice, T> check) {
-    if (!isLocal(object, offset, (long) offset + length)) {
+    if (!isLocal(object, offset, (long) offset + length) && hasIdleRoomFor(size)) {
       miss.wantsSegments();
       prefetchWhole(object, size);
     }
@@ -132,6 +135,11 @@ public final class CachedObjects {
   /** Whether so many bytes that are fetched unasked would still be here for their readers. */
   public boolean hasRoomFor(long bytes) {
     return bytes <= disk.capacityBytes() / UNASKED_DIVISOR && disk.isWritable();
+  }
+
+  /** Whether so many bytes would displace none that are in use, which would be fetched again. */
+  public boolean hasIdleRoomFor(long bytes) {
+    return disk.hasIdleRoomFor(bytes);
   }
 
   /** Whether {@link #readFromWhole} gains anything for an object of this size. */

@@ -9,22 +9,24 @@ import io.skerry.base.env.Metrics;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +45,9 @@ public final class DiskCache {
 
   /** Each range is charged at least this much, which bounds their number and so the heap. */
   private static final int CHARGE_MIN = 32 * 1024;
+
+  /** What is unused for so long may make way for bytes that nobody has asked for. */
+  private static final long IDLE_NANOS = Duration.ofHours(1).toNanos();
 
   /** A longer call could be taken for a disk that hangs. */
   private static final int CALL_BYTES_MAX = 1 << 20;
@@ -73,7 +78,11 @@ public final class DiskCache {
   private final Disk.Impatient calls;
   private final long capacityBytes;
   private final Metrics.Gauge gauge;
-  private final SequencedSet<Range> byUse = new LinkedHashSet<>();
+  private final LongSupplier clockNanos;
+
+  /** With the time of each one's last use. */
+  private final SequencedMap<Range, Long> byUse = new LinkedHashMap<>();
+
   private final Map<String, NavigableMap<Long, Range>> byObject = new HashMap<>();
 
   /** The files of {@link LocalFiles}, which are neither charged nor evicted. */
@@ -91,8 +100,9 @@ public final class DiskCache {
   /** The objects that the last {@link #sweep} did not want. */
   private Set<String> unwanted = Set.of();
 
-  public DiskCache(Disk disk, long capacityBytes, Metrics.Gauge gauge) {
+  public DiskCache(Disk disk, long capacityBytes, Metrics.Gauge gauge, LongSupplier clockNanos) {
     this.disk = disk;
+    this.clockNanos = clockNanos;
     calls = disk.newImpatient();
     this.capacityBytes = capacityBytes;
     this.gauge = gauge;
@@ -109,18 +119,17 @@ public final class DiskCache {
       Slice part =
           new Slice(bytes, done, (int) Math.min(length - done, range.end() - offset - done));
       long position = offset + done - range.offset;
-      String fileName = range.fileName();
       try {
-        done +=
-            calls.readFromMemory(fileName, position, part)
-                ? part.length()
-                : calls.call(() -> readFile(fileName, position, part));
-      } catch (IOException e) {
-        LOG.debug("cannot read {} from the disk cache", range, e);
-        withdraw(range);
-        delete(range); // Opening made it again if it had just been evicted.
+        if (!readPart(range.fileName(), position, part)) {
+          withdraw(range);
+          delete(range); // Opening made it again if it had just been evicted.
+          return Optional.empty();
+        }
+      } catch (IOException stall) {
+        LOG.debug("cannot read {} from the disk cache", range, stall);
         return Optional.empty();
       }
+      done += part.length();
     }
     return Optional.of(bytes);
   }
@@ -162,6 +171,20 @@ public final class DiskCache {
     return writable;
   }
 
+  /** Whether so many bytes would push out nothing that was written or read in the last hour. */
+  synchronized boolean hasIdleRoomFor(long bytes) {
+    loadOnce();
+    long room = capacityBytes - usedBytes;
+    long nowNanos = clockNanos.getAsLong();
+    for (Map.Entry<Range, Long> used : byUse.entrySet()) {
+      if (room >= bytes || nowNanos - used.getValue() < IDLE_NANOS) {
+        break;
+      }
+      room += charge(used.getKey());
+    }
+    return room >= bytes;
+  }
+
   long capacityBytes() {
     return capacityBytes;
   }
@@ -193,7 +216,7 @@ public final class DiskCache {
   }
 
   private synchronized boolean isListed(String fileName) {
-    return apart.contains(fileName) || Range.named(fileName).filter(byUse::contains).isPresent();
+    return apart.contains(fileName) || Range.named(fileName).filter(byUse::containsKey).isPresent();
   }
 
   /**
@@ -229,8 +252,7 @@ public final class DiskCache {
     for (int done = 0; done < length; done += CALL_BYTES_MAX) {
       int position = offset + done;
       Slice part = new Slice(bytes, done, Math.min(CALL_BYTES_MAX, length - done));
-      if (!calls.readFromMemory(PREFIX + name, position, part)
-          && !calls.call(() -> readIfThere(PREFIX + name, position, part))) {
+      if (!readPart(PREFIX + name, position, part)) {
         if (!apart.contains(PREFIX + name)) {
           delete(PREFIX + name); // Opening made it again.
         }
@@ -243,6 +265,12 @@ public final class DiskCache {
   void deleteApart(String name) {
     apart.remove(PREFIX + name);
     delete(PREFIX + name);
+  }
+
+  /** False if the disk has answered and cannot give the bytes. Throws if it has not answered. */
+  private boolean readPart(String fileName, long position, Slice into) throws IOException {
+    return calls.readFromMemory(fileName, position, into)
+        || calls.call(() -> readIfThere(fileName, position, into));
   }
 
   private boolean readIfThere(String fileName, long position, Slice into) {
@@ -298,7 +326,7 @@ public final class DiskCache {
   private synchronized @Nullable Range use(String object, long offset) {
     Range range = holder(object, offset);
     if (range != null) {
-      byUse.addLast(range);
+      byUse.putLast(range, clockNanos.getAsLong());
     }
     return range;
   }
@@ -313,7 +341,7 @@ public final class DiskCache {
     account(charge(range));
     List<Range> evicted = new ArrayList<>();
     while (usedBytes > capacityBytes && !byUse.isEmpty()) {
-      evicted.add(byUse.getFirst());
+      evicted.add(byUse.firstEntry().getKey());
       withdraw(evicted.getLast());
     }
     return evicted;
@@ -323,7 +351,7 @@ public final class DiskCache {
   private synchronized List<Range> publish(Range range) {
     if (isCovered(range)) {
       account(-charge(range));
-      return byUse.contains(range) ? List.of() : List.of(range);
+      return byUse.containsKey(range) ? List.of() : List.of(range);
     }
     List<Range> within =
         rangesOf(range.object).subMap(range.offset, range.end()).values().stream()
@@ -331,12 +359,12 @@ public final class DiskCache {
             .toList();
     within.forEach(this::withdraw);
     byObject.computeIfAbsent(range.object, _ -> new TreeMap<>()).put(range.offset, range);
-    byUse.add(range);
+    byUse.putLast(range, clockNanos.getAsLong());
     return within;
   }
 
   private synchronized void withdraw(Range range) {
-    if (byUse.remove(range)) {
+    if (byUse.remove(range) != null) {
       NavigableMap<Long, Range> ranges = rangesOf(range.object);
       ranges.remove(range.offset);
       if (ranges.isEmpty()) {
@@ -370,7 +398,7 @@ public final class DiskCache {
     }
   }
 
-  /** Takes over what an earlier process left. Its order of use is lost. */
+  /** Takes over what an earlier process left. Its order of use is lost, so it counts as idle. */
   private synchronized void loadOnce() {
     if (loaded) {
       return;
@@ -386,6 +414,7 @@ public final class DiskCache {
           delete(name);
         }
       }
+      byUse.replaceAll((_, nanos) -> nanos - IDLE_NANOS);
     } catch (IOException e) {
       strays.incrementAndGet();
       LOG.warn("cannot list the disk cache: {}", e.toString());
