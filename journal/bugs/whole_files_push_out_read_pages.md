@@ -6,7 +6,7 @@ Found in the 75-minute run of 0.9.0, and traced by an independent review of the 
 
 **Cause.** Any miss in a young file fetched all of it. The only check compared that file with the cache's capacity, and never asked what it would displace. [Two earlier remedies](../after-the-commit.md#what-still-grows) changed which files came whole, but still let those evict pages in use.
 
-**Fix.** The disk cache notes each range's last use. A file comes whole only into room that is free, or has been neither written nor read for an hour. What an earlier process left counts as idle until it is read. Otherwise the reader fetches its ranges.
+**Fix.** The disk cache notes each range's last use. A file comes whole only into room that is free, or has been neither written nor read for an hour. What an earlier process left counts as idle until it is read. Otherwise the reader fetches its ranges, for which a quarter of the cache is left. The first version left none, and failed the restored test below: the ranges then pushed out whole files in use, one a refresh.
 
 The review's trial had 96 files of 175 MB, no moves and no result cache. Figures are for one panel.
 

@@ -34,7 +34,7 @@ final class SmallCacheTest {
     readAll();
     for (int file = 0; file < FILES; file++) {
       assertThat(objects.isLocal("f" + file, 0, PAGE_BYTES)).isTrue();
-      assertThat(objects.isLocal("f" + file, FILE_BYTES)).isEqualTo(file < 4);
+      assertThat(objects.isLocal("f" + file, FILE_BYTES)).isEqualTo(file < 3);
     }
   }
 

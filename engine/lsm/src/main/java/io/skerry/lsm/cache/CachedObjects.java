@@ -34,6 +34,9 @@ public final class CachedObjects {
   /** Bytes that no reader has asked for take at most this fraction of the cache at a time. */
   private static final int UNASKED_DIVISOR = 16;
 
+  /** Whole objects leave this fraction of the cache to the ranges of those that do not fit. */
+  private static final int LEFT_FOR_RANGES_DIVISOR = 4;
+
   /** A smaller object is always fetched whole. */
   private static final int SMALL_BYTES = 128 << 10;
 
@@ -139,7 +142,7 @@ public final class CachedObjects {
 
   /** Whether so many bytes would displace none that are in use, which would be fetched again. */
   public boolean hasIdleRoomFor(long bytes) {
-    return disk.hasIdleRoomFor(bytes);
+    return disk.hasIdleRoomFor(bytes + disk.capacityBytes() / LEFT_FOR_RANGES_DIVISOR);
   }
 
   /** Whether {@link #readFromWhole} gains anything for an object of this size. */
