@@ -190,7 +190,8 @@ public final class StorageNode implements Node {
 
   @Override
   public void prepareToStop(Runnable done) {
-    link.leave(() -> scans.prepareToStop(() -> doubts.stop(done)));
+    var last = new LastManifests(services, regions);
+    link.leave(() -> last.await(() -> scans.prepareToStop(() -> doubts.stop(done))));
   }
 
   /** The regions as the read service sees them. */

@@ -55,7 +55,9 @@ class LateManifestTest {
     new Restore(new Copier(store, restored, Workforce.SERIAL), OptionalLong.empty(), false)
         .run("new", rig.world.cluster().founders());
     ManifestKey key = Baseline.load(restored, 0).manifests().getFirst();
-    assertThat(Manifest.load(restored, 0, key.checkpoint()).files()).isEqualTo(flushed);
+    assertThat(Manifest.load(restored, 0, key.checkpoint()).files())
+        .isEqualTo(rig.manifest(0).files())
+        .containsAll(flushed);
     rig.assertWhole(0);
   }
 }

@@ -122,6 +122,29 @@ class RestoredDeletesTest {
   }
 
   @Test
+  void aFlushInTheSameManifestAsTheMakingUpIsSpared() throws IOException {
+    SimStore store = rig.world.store();
+    rig.world.cluster().format(store);
+    rig.write(0, 2, 0);
+    rig.flush(0);
+    rig.manifest(0).withMarks(List.of()).save(store, rig.log.state(0).checkpoint().key());
+    rig.write(0, 2, 0);
+    Deletes deletes = Deletes.NONE.with(1, 7, ALL, Deletes.Reach.EVERYWHERE).reached(7, 0);
+    var settings = ClusterSettings.NONE.with(Deletes.SETTING, deletes);
+    StorageNode next = rig.node("s2");
+    rig.host("s2").post(() -> next.services().removals().update(settings));
+
+    store.failPuts(key -> key.startsWith(ManifestKey.PREFIX));
+    rig.lead("s2", 0);
+    rig.askToFlush(0);
+    rig.await("the upload", () -> rig.metric("s2", "flushes_total") > 0);
+    store.failPuts(_ -> false);
+    rig.await("the delete", () -> rig.manifest(0).tombstones().appliedThrough() == 7);
+
+    assertThat(rig.manifest(0).tombstones()).isEqualTo(Tombstones.NONE.allRanked().with(7, ALL, 1));
+  }
+
+  @Test
   void aLeaderMakesUpAFinishedDeleteInTheRestoredFilesAlone() throws IOException {
     SimStore store = rig.world.store();
     rig.write(0, 2, 0);

@@ -153,6 +153,9 @@ class AlertsFireTest {
     store(noise(20));
     cluster.awaitHealthy();
     List<NodeProcess> logs = cluster.nodes("log");
+    // A replica may be demoted meanwhile, and a later record of members would let none be elected.
+    String members = cluster.dataDir().resolve("store/log/members").toString();
+    Programs.run("cp", "-a", members, cluster.dataDir() + ".members");
     for (NodeProcess log : logs) {
       log.snapshot();
     }
@@ -162,6 +165,8 @@ class AlertsFireTest {
       log.kill();
       log.rollBack();
     }
+    Programs.run("rm", "-rf", members);
+    Programs.run("mv", cluster.dataDir() + ".members", members);
     logs.getLast().start("--original-is-stopped");
     monitor.await("TopicWithoutLeader");
     for (NodeProcess log : logs.subList(0, 2)) {

@@ -3,6 +3,8 @@ package io.skerry.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.log.ForcedRecovery;
+import io.skerry.runtime.store.DirectoryStore;
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.Load;
 import io.skerry.systemtests.harness.LocalCluster;
@@ -15,8 +17,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The procedures of {@code docs/runbook.md}, step by step. */
@@ -78,14 +83,21 @@ class RunbookTest {
     }
   }
 
-  @Test
-  void logDirectoriesOlderThanTheStore() throws Exception {
+  /** On a busy machine a replica may be demoted in either case. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logDirectoriesOlderThanTheStore(boolean membersChange) throws Exception {
     try (var cluster = LocalCluster.start(dir, SHAPE + " --deletion-delay 1s")) {
       cluster.killAll();
       for (NodeProcess node : cluster.nodes("log")) {
         Programs.run("cp", "-a", node.dir().toString(), node.dir() + ".old");
       }
       cluster.reopen();
+      if (membersChange) {
+        cluster.node("l3").kill();
+        Await.until(
+            "l3 is demoted", () -> storedVoters(cluster).allMatch(List.of("l1", "l2")::equals));
+      }
       var load = Load.steady(cluster, LOAD);
       load.finishWithoutErrors();
       cluster.client().post("/admin/flush");
@@ -165,15 +177,15 @@ class RunbookTest {
           .satisfiesExactlyInAnyOrder(
               line -> assertThat(line).contains("\"x_y_z\"", "\"spelling\":\"x_y\""),
               line -> assertThat(line).contains("\"x_y_z::x\"", "\"spelling\":\"::x\""));
-      // A later line corrects a_v's 1, and a renamed series is exported without its spelling.
+      assertThat(Path.of(held + ".doubtful"))
+          .content()
+          .contains("a_v", "[4]")
+          .doesNotContain("b_v");
+      // A renamed series is exported without its spelling.
       assertThat(Programs.run(export))
-          .contains(
-              Files.readString(held)
-                  .replace(",\"spelling\":\"::x\"", "")
-                  .lines()
-                  .filter(line -> !line.contains("[1]"))
-                  .toList())
-          .contains("[2]", "[3]", "[4]", "{\"text\":\"7\"}", "[0.0015]");
+          .contains(Files.readString(held).replace(",\"spelling\":\"::x\"", "").lines().toList())
+          .doesNotContain("[4]")
+          .contains("[9]", "[2]", "[3]", "{\"text\":\"7\"}", "[0.0015]");
 
       NodeProcess found = cluster.node("l1");
       found.kill();
@@ -194,6 +206,12 @@ class RunbookTest {
     }
   }
 
+  private static Stream<List<String>> storedVoters(LocalCluster cluster) throws IOException {
+    var store = new DirectoryStore(cluster.dataDir().resolve("store"));
+    return ForcedRecovery.voters(store).values().stream()
+        .map(ids -> ids.stream().sorted().toList());
+  }
+
   private static String logAside(LocalCluster cluster) throws IOException {
     String problems = cluster.client().get("/admin/problems").toString();
     Matcher name = Pattern.compile("aside-\\d+-\\d+-\\d+").matcher(problems);
@@ -211,6 +229,34 @@ class RunbookTest {
       String target = to.isEmpty() ? live.toString() : copy + to;
       Programs.run("rm", "-rf", target);
       Programs.run("cp", "-a", from.isEmpty() ? live.toString() : copy + from, target);
+    }
+  }
+
+  /** The survivor only lagged, so its entries are in the store, and some were changed there. */
+  @Test
+  void anExportUndoesNoFlushedWriteOrDelete() throws Exception {
+    try (var cluster = LocalCluster.start(dir, "--small --storage 1 --regions 1")) {
+      // Without l1, no write is acknowledged before l3 has it and knows the last to be committed.
+      awaitInSync(cluster, "l1", "l2", "l3");
+      cluster.node("l1").terminate();
+      for (String line : List.of("m,id=1 v=999", "m,id=2 v=5", "m,id=3 v=7", "m,id=4 v=8")) {
+        assertThat(cluster.write(line + " 1500").statusCode()).isEqualTo(204);
+      }
+      cluster.node("l1").start();
+      cluster.node("l1").awaitReady();
+      awaitInSync(cluster, "l1", "l2", "l3");
+      cluster.node("l3").terminate();
+      assertThat(cluster.write("m,id=1 v=12 1500").statusCode()).isEqualTo(204);
+      cluster.client().post("/api/v1/admin/tsdb/delete_series?match%5B%5D=%7Bid=%222%22%7D");
+      cluster.client().post("/admin/flush");
+
+      Path held = dir.resolve("held.jsonl");
+      String store = "--store=" + cluster.dataDir().resolve("store");
+      String from = "--dir=" + cluster.node("l3").dir();
+      assertThat(Programs.run(Programs.skerry(), "unflushed", store, "--export=" + held, from))
+          .contains("2 of them");
+      assertThat(held).content().contains("[7]").doesNotContain("[999]", "[5]");
+      assertThat(Path.of(held + ".doubtful")).content().contains("[999]", "[5]");
     }
   }
 

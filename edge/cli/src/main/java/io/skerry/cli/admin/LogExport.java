@@ -1,7 +1,9 @@
 package io.skerry.cli.admin;
 
 import io.skerry.api.read.ExactLines;
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.log.store.UnflushedEntries;
@@ -11,9 +13,11 @@ import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.LocalDisk;
 import io.skerry.runtime.store.WholeFile;
 import io.skerry.series.Matcher;
+import io.skerry.series.Points;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
+import io.skerry.storage.backup.FlushedChanges;
 import io.skerry.storage.data.LoggedPoints;
 import java.io.File;
 import java.io.IOException;
@@ -21,26 +25,34 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 
-/** Writes the unflushed points on a stopped log node's disk as the lines that an import takes. */
+/**
+ * Writes the unflushed points on a stopped log node's disk as the lines that an import takes. Those
+ * that would undo a flushed write or a delete go to a second file.
+ */
 final class LogExport {
   private static final int BATCH_BYTES = 1 << 20;
 
   private final ObjectStore store;
   private final ClusterSpec cluster;
   private final ExactLines lines;
+  private final RegionLayout layout;
 
   /** Those of the current region. */
   private Function<SeriesKey, String> spellings = _ -> "";
 
   private long points;
+  private long doubtfulPoints;
   private boolean whole = true;
 
   LogExport(ObjectStore store, ClusterSpec cluster) throws IOException {
-    lines = new ExactLines(false, ReplicaFilters.of(SettingsStore.load(store)).label());
+    ClusterSettings settings = SettingsStore.load(store);
+    lines = new ExactLines(false, ReplicaFilters.of(settings).label());
+    layout = RegionLayout.of(cluster, settings);
     this.store = store;
     this.cluster = cluster;
   }
@@ -71,7 +83,16 @@ final class LogExport {
             "%s* holds no log%s"
                 .formatted(data + "/" + prefix, regions.isEmpty() ? "" : " of regions " + regions));
       }
-      WholeFile.write(output, out -> write(chosen, out));
+      Path doubtful = Path.of(output + ".doubtful");
+      WholeFile.write(output, out -> WholeFile.write(doubtful, apart -> write(chosen, out, apart)));
+      if (doubtfulPoints == 0) {
+        Files.delete(doubtful);
+      } else {
+        System.out.printf(
+            "%d of them are in %s instead: the store has another value or a delete for each, which"
+                + " may be the later change. Import only those that you know to be right%n",
+            doubtfulPoints, doubtful);
+      }
       return whole;
     } catch (UncheckedIOException failure) {
       throw new IOException(failure.getMessage(), failure);
@@ -83,16 +104,19 @@ final class LogExport {
     }
   }
 
-  private void write(List<UnflushedEntries> regions, OutputStream out) throws IOException {
+  private void write(List<UnflushedEntries> regions, OutputStream out, OutputStream apart)
+      throws IOException {
     for (UnflushedEntries entries : regions) {
       long before = points;
+      var flushed =
+          new FlushedChanges(store, layout, entries.region(), entries.state().checkpoint());
       LoggedPoints reader =
           new LoggedPoints(
               store,
               cluster,
               entries.region(),
               entries.state().checkpoint(),
-              batch -> write(batch, out));
+              batch -> write(batch, flushed, out, apart));
       spellings = reader::spellingOf;
       entries.forEach(reader::add);
       long last = entries.state().nextSequence() - 1;
@@ -109,11 +133,32 @@ final class LogExport {
     System.out.println("exported " + points + " points");
   }
 
-  private void write(BufferSnapshot batch, OutputStream out) {
-    try (SeriesCursor series = batch.scan(Selection.of(Matcher.COPIES_FOR_IMPORT))) {
+  private void write(
+      BufferSnapshot rows, FlushedChanges flushed, OutputStream out, OutputStream apart) {
+    List<FlushedChanges.Series> batch = new ArrayList<>();
+    try (SeriesCursor series = rows.scan(Selection.of(Matcher.COPIES_FOR_IMPORT))) {
       while (series.next()) {
-        points += series.points().size();
-        lines.add(series.key(), spellings.apply(series.key()), series.points());
+        if (series.points().size() > 0) {
+          batch.add(FlushedChanges.Series.copyOf(series));
+        }
+      }
+    }
+    if (!batch.isEmpty()) {
+      flushed.mark(batch);
+      write(batch, false, out);
+      write(batch, true, apart);
+    }
+  }
+
+  private void write(List<FlushedChanges.Series> batch, boolean inDoubt, OutputStream out) {
+    try {
+      for (FlushedChanges.Series series : batch) {
+        Points chosen = series.those(inDoubt);
+        if (chosen.size() > 0) {
+          points += chosen.size();
+          doubtfulPoints += inDoubt ? chosen.size() : 0;
+          lines.add(series.key(), spellings.apply(series.key()), chosen);
+        }
         if (lines.bytes() >= BATCH_BYTES) {
           out.write(lines.take());
         }

@@ -33,7 +33,7 @@ public final class UnflushedCommand implements Callable<Integer> {
 
   @Option(
       names = "--replay",
-      description = "Replay them. Right unless the topic has served from other disks since.")
+      description = "Replay them. Right unless other disks have stood in for these.")
   boolean replay;
 
   @Option(
@@ -127,11 +127,12 @@ public final class UnflushedCommand implements Callable<Integer> {
         open.isEmpty()
             ? "nothing waits\n"
             : """
-            Has the topic served from other log disks since these were last in service?
+            Have these disks been out of service while others stood in for them, as after a
+            rollback or an earlier forced recovery? A survivor that only lagged or was cut off has not.
             If not, run this again with --replay.
-            If it has, or you cannot tell, a replay may undo later writes and deletes. Then stop one
+            If they have, or you cannot tell, a replay may undo later writes and deletes. Then stop one
             of those log nodes, and run this with --export FILE --dir DIR --regions ..., and then
-            with --discard. Once the cluster serves, skerry import takes what you want of the file.
+            with --discard. Once the cluster serves, run skerry import FILE.
             """);
   }
 

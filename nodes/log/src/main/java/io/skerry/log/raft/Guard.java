@@ -5,6 +5,9 @@ package io.skerry.log.raft;
  * synced, and this looks elsewhere for proof that it has not.
  */
 public interface Guard {
+  /** How a complaint begins if the object store proves that all replicas were rolled back. */
+  String BEHIND = "its log is behind the object store";
+
   /** Forgets what it knew, as at a start. */
   void restart();
 

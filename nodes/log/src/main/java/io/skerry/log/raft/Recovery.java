@@ -210,7 +210,8 @@ final class Recovery implements Phase {
       resolve(fork.get(), stored.forced());
     } else if (!witnesses.isEmpty() && best.isBefore(stored.committed())) {
       obstacle =
-          "every replica's disk is older than the last change of members"
+          Guard.BEHIND
+              + ", which holds a later change of members than any replica's disk"
               + replica.guard().wayOut();
     } else if (stored.forced()
         && (replica.backfill().fetchesAhead() || !replica.host().store().cuts().proceed(log))) {

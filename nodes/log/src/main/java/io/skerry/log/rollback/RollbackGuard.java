@@ -25,10 +25,7 @@ import org.slf4j.LoggerFactory;
  * can still be put back.
  */
 public final class RollbackGuard implements Guard {
-  /** How a replica's {@code waiting} starts while its topic is blocked. */
-  public static final String BEHIND = "its log is behind the object store";
-
-  /** The same, while only its clients have the proof. */
+  /** As {@link #BEHIND}, while only its clients have the proof. */
   public static final String BEHIND_CLIENTS = "its log is behind what its clients have seen";
 
   /** One of these two is in every complaint that only an operator can end. */

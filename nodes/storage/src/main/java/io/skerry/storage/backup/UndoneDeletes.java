@@ -75,7 +75,7 @@ final class UndoneDeletes {
   }
 
   private void endBatch() {
-    batch.forEach(part -> offerLabelsOf(part.key));
+    batch.forEach(part -> offerLabels(part.key, unmasker));
     List<Deletes.Delete> deletes = unmasker.deletes();
     for (int at = undone.nextClearBit(0); at < lines.size(); at = undone.nextClearBit(at + 1)) {
       Deletion deletion = deletes.get(at).deletion();
@@ -92,7 +92,7 @@ final class UndoneDeletes {
   }
 
   /** Any label may have been the replica label when a delete was made. */
-  private void offerLabelsOf(SeriesKey key) {
+  static void offerLabels(SeriesKey key, Unmasker unmasker) {
     Slice stored = new Slice(key.bytes(), key.offset(), key.length());
     Labels.wrap(key.metric(), ReplicaMarks.seriesOf(stored).toArray()).forEach(unmasker::offer);
     int length = ReplicaMarks.seriesOf(stored).length();

@@ -67,9 +67,18 @@ public final class Checkpointer {
   private boolean rewritesAllowed;
   private boolean publishing;
   private boolean closed;
+  private boolean flushesInherited;
 
   /** A manifest's put has failed and may yet land, and no later one is committed. */
   private boolean putInDoubt;
+
+  /** The sequence of the manifest that the log is asked to name, or -1. */
+  private long committing = -1;
+
+  /** Once it goes on without the log, the last entry that it must save. Until then -1. */
+  private long saveThrough = -1;
+
+  private long savedThrough;
 
   public Checkpointer(
       int region,
@@ -87,7 +96,7 @@ public final class Checkpointer {
     this.services = services;
     this.workers = workers;
     ObjectKeys keys = new ObjectKeys(services.context().cluster(), region, epoch());
-    objects = new EpochObjects(keys, epoch(), data, workers.janitor());
+    objects = new EpochObjects(keys, epoch(), intake.logged(), data, workers.janitor());
     tables = new TableStorer(data, services);
     changes = new PendingChanges(data, tables);
     gauges = new FileGauges(services.metrics());
@@ -233,9 +242,41 @@ public final class Checkpointer {
             });
   }
 
-  /** Whether a checkpoint is on its way. */
+  /**
+   * Whether a manifest or a table is on its way to the store, where it should not have to queue.
+   */
   boolean publishing() {
-    return publishing;
+    return publishing && !(committing >= 0 && services.log().missesLeader());
+  }
+
+  /**
+   * For a node that stops: stores all that is applied, and asks the log to name nothing more. Each
+   * manifest holds all that the one before did, so it does not matter whether that is committed.
+   */
+  public void goOnWithoutLog() {
+    saveThrough = data.applied();
+    savedThrough = data.manifest().sequence();
+    putInDoubt = true;
+    data.applier().freeze();
+    if (committing >= 0) {
+      onSaved(committing);
+    }
+    proceed();
+  }
+
+  /** Whether that is done. A region that is closed or handed over is another's to save. */
+  public boolean hasSavedAll() {
+    return closed
+        || savedThrough >= saveThrough
+        || !(lifecycle.stage() instanceof Stage.Open || lifecycle.stage() instanceof Stage.Sealing);
+  }
+
+  private void onSaved(long sequence) {
+    savedThrough = sequence;
+    committing = -1;
+    tables.forgetStored();
+    stopPublishing();
+    workers.uploader().fillSlots();
   }
 
   /** Has the region's frozen entries flushed, uploaded and checkpointed. */
@@ -322,6 +363,9 @@ public final class Checkpointer {
   /** {@code seals} tells by its last entry whether the manifest is a sealed one. */
   private void publishChanges(LongPredicate seals) {
     List<FrozenEntries> ready = changes.ready();
+    if (saveThrough >= 0 && (ready.isEmpty() || ready.getLast().lastSequence() <= savedThrough)) {
+      return;
+    }
     if (!ready.isEmpty() && tables.needsSegment(ready.getLast())) {
       storeTable(ready.getLast());
       return;
@@ -330,11 +374,23 @@ public final class Checkpointer {
     Manifest next = draft.manifest();
     boolean sealed = seals.test(next.sequence());
     if (draft.changed() || objects.awaitManifest() || sealed != data.checkpoint().sealed()) {
+      if (ready.isEmpty() && next.sequence() < objects.dueSequence(draft.withRewrite())) {
+        // An earlier epoch's last manifest may hold more, and must not seem to be superseded.
+        flushInherited();
+        return;
+      }
       boolean forgets = mayForgetMarks(next.sequence(), sealed);
       save(
           forgets ? next.withMarks(ResendWatermarks.newestOnly(next.marks())) : next,
           draft.withRewrite(),
           sealed);
+    }
+  }
+
+  private void flushInherited() {
+    if (!flushesInherited) {
+      flushesInherited = true;
+      lifecycle.flushThrough(objects.dueSequence(true));
     }
   }
 
@@ -378,16 +434,30 @@ public final class Checkpointer {
           prove(
               key,
               () -> {
-                Checkpoint next = data.checkpoint().next(manifest.sequence(), name);
-                lifecycle.onStored(
-                    sealed,
-                    () -> writer.publish(next, () -> onCommitted(next, manifest, withRewrite)));
+                if (saveThrough >= 0) {
+                  onSaved(manifest.sequence());
+                } else {
+                  Checkpoint next = data.checkpoint().next(manifest.sequence(), name);
+                  lifecycle.onStored(sealed, () -> commit(next, manifest, withRewrite));
+                }
               });
         },
         failure -> {
           putInDoubt = true;
           workers.janitor().deleteLater(key);
           onFailure(List.of(key), failure);
+        });
+  }
+
+  private void commit(Checkpoint next, Manifest manifest, boolean withRewrite) {
+    committing = manifest.sequence();
+    writer.publish(
+        next,
+        () -> {
+          if (saveThrough < 0) {
+            committing = -1;
+            onCommitted(next, manifest, withRewrite);
+          }
         });
   }
 

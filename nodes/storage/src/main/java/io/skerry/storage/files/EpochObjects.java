@@ -1,6 +1,7 @@
 package io.skerry.storage.files;
 
 import io.skerry.logclient.Checkpoint;
+import io.skerry.logclient.ManifestKey;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.manifest.FileList;
 import io.skerry.storage.manifest.Manifest;
@@ -19,6 +20,7 @@ import java.util.TreeSet;
 final class EpochObjects {
   private final ObjectKeys keys;
   private final long epoch;
+  private final long inherited;
   private final RegionData data;
   private final Janitor janitor;
 
@@ -28,17 +30,29 @@ final class EpochObjects {
   /** Those of them that have a {@linkplain ObjectKeys#firstFlagOf flag}. */
   private final Set<String> flagged = new TreeSet<>();
 
-  /** Earlier epochs' garbage, which waits for this one's first checkpoint. */
+  /** Earlier epochs' garbage, which waits until this one {@link #supersedes} them. */
   private final Set<String> deferred = new TreeSet<>();
+
+  /** The most that an earlier epoch has been found to have flushed, with or without a commit. */
+  private long foundSequence;
 
   /** The copies of the list of files that the latest listing of the store lacked. */
   private List<String> missingCopies = List.of();
 
-  EpochObjects(ObjectKeys keys, long epoch, RegionData data, Janitor janitor) {
+  EpochObjects(ObjectKeys keys, long epoch, long inherited, RegionData data, Janitor janitor) {
     this.keys = keys;
     this.epoch = epoch;
+    this.inherited = inherited;
     this.data = data;
     this.janitor = janitor;
+  }
+
+  /**
+   * The entry that a manifest must hold before objects go which an earlier epoch's may list. A
+   * rewrite does not wait for a sweep to tell whether there is such a manifest.
+   */
+  long dueSequence(boolean withRewrite) {
+    return withRewrite ? inherited : foundSequence;
   }
 
   /** Names a file that is about to be written. */
@@ -125,17 +139,35 @@ final class EpochObjects {
   /**
    * An earlier epoch's manifest may still be on its way to the store, and list a file that is
    * garbage. Without the log, only a later manifest shows that it does not count. So such files
-   * stay until there is one.
+   * stay until there is one. So does a manifest beyond the checkpoint: if the log has been rolled
+   * back unseen, its latest disks name that one.
    */
   void deleteOnceSuperseded(List<String> garbage) {
-    boolean superseded = ObjectKeys.epochOf(data.checkpoint().key()).orElse(0) == epoch;
+    for (ManifestKey manifest : ManifestKey.among(garbage)) {
+      foundSequence = Math.max(foundSequence, Math.min(manifest.sequence(), inherited));
+    }
+    boolean superseded = supersedes(data.checkpoint());
     for (String key : garbage) {
-      if (!superseded && ObjectKeys.isNeeded(key) && ObjectKeys.epochOf(key).orElse(0) < epoch) {
+      if (!superseded && mayCount(key) && ObjectKeys.epochOf(key).orElse(0) < epoch) {
         deferred.add(key);
       } else {
         janitor.deleteLater(key);
       }
     }
+  }
+
+  private boolean mayCount(String key) {
+    Checkpoint current = data.checkpoint();
+    return ObjectKeys.isNeeded(key)
+        || ManifestKey.parse(key)
+            .filter(it -> it.version() > current.version() || it.sequence() > current.sequence())
+            .isPresent();
+  }
+
+  /** Whether a checkpoint is later than any manifest of an earlier epoch, and holds as much. */
+  private boolean supersedes(Checkpoint checkpoint) {
+    return ObjectKeys.epochOf(checkpoint.key()).orElse(0) == epoch
+        && checkpoint.sequence() >= foundSequence;
   }
 
   boolean awaitManifest() {
@@ -156,8 +188,10 @@ final class EpochObjects {
     }
     unlisted.removeIf(listed::contains);
     flagged.removeIf(listed::contains);
-    deferred.forEach(janitor::deleteLater);
-    deferred.clear();
+    if (supersedes(checkpoint)) {
+      deferred.forEach(janitor::deleteLater);
+      deferred.clear();
+    }
   }
 
   private String reserveKey(String key) {

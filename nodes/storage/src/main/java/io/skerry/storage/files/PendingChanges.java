@@ -137,6 +137,7 @@ final class PendingChanges {
     if (rewrite instanceof Rewrite.Finished(UnaryOperator<FileSet> change)) {
       set = change.apply(set);
     }
+    set = deletes.withMissed(set, current.marks());
     long sequence = current.sequence();
     List<FrozenEntries> ready = ready();
     FrozenEntries.Ending ending =
@@ -154,7 +155,7 @@ final class PendingChanges {
         set = set.withFlushed(file).withLastingSerials();
       }
     }
-    set = deletes.addTo(deletes.withMissed(set, current.marks()), sequence);
+    set = deletes.addTo(set, sequence);
     Tombstones tombstones = set.tombstones();
     boolean dropsDefinitions = sequence == numberingEndedAt && definitions.length() > 0;
     if (dropsDefinitions) {

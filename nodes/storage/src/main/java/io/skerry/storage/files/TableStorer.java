@@ -77,6 +77,11 @@ final class TableStorer {
     storedFor = entries.lastSequence();
   }
 
+  /** The manifest that the segments were stored for is in the store, and is never installed. */
+  void forgetStored() {
+    storedFor = -1;
+  }
+
   /** For a manifest that takes in some flushed entries, oldest first. */
   Optional<StoredTable> after(List<FrozenEntries> flushed) {
     if (flushed.isEmpty()) {

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ShuffledWritesTest {
   private static final String SHAPE =
       "--small --storage 2 --gateways 2 --controllers 1 --regions 6 --auto-split off"
-          + " --write-buffer 2MiB --replica-label replica";
+          + " --write-buffer 2MiB --replica-label replica --replica-interval 1m";
   private static final int REQUESTS_PER_FAULT = 60;
 
   @FunctionalInterface
@@ -50,9 +50,7 @@ class ShuffledWritesTest {
             LocalCluster.startWith(
                 minio.skerry(),
                 dir,
-                SHAPE
-                    + " --replica-interval 1m --store s3://bucket/a --s3-endpoint "
-                    + minio.url())) {
+                SHAPE + " --store s3://bucket/a --s3-endpoint " + minio.url())) {
       cluster.nodes().forEach(node -> node.useRelease(minio.skerry()));
       writeThrough(cluster, List.of(() -> delete(cluster), () -> purge(cluster)));
       String server = Long.toString(minio.server().process().pid());
