@@ -28,7 +28,7 @@ The gateway refuses it by the rules of retention alone, so the 422 does not depe
 ## The mark is added after parsing
 
 Four parsers write keys in place, and remote write skips the key if it knows its labels. Each would have had to leave room for the mark, and to keep revisions apart in what it remembers. A second pass over the parsed rows needs none of that, and a plain write does not run it.
-The price is that a row which cannot have a revision refuses its whole request, since its line is no longer known. For a correction that is the safer answer. JSON lines name their own revisions, and so are marked in their parser.
+The price is that a row which cannot have a revision is named by its series, since its line is no longer known. In 0.9.0 it [refused its whole request](bugs/one_bad_correction_drops_request.md). JSON lines name their own revisions, and so are marked in their parser.
 
 `revision=0` and an empty `revision=` get 400: a counter or a shell variable that is not set must not make a correction plain.
 

@@ -122,9 +122,14 @@ class RevisionsTest {
     assertThatThrownBy(() -> values("refused_kwh", "&revision=1"))
         .hasMessageContainingAll("400", "max_revision");
     String path = "/write?precision=s&revision=1";
-    assertThat(post(path, good + "refused,replica=a kwh=1 " + AT))
+    String ofReplica = "refused,replica=a kwh=1 " + AT;
+    assertThat(post(path + "&accept_partial=false", good + ofReplica))
         .startsWith("400")
         .contains("replica label");
+    assertThat(post(path, good.replace("refused", "beside") + ofReplica))
+        .startsWith("400")
+        .contains("replica label");
+    assertThat(values("beside_kwh", "")).containsExactly("1");
     // A name of one byte and its value take four more.
     String longest = "longest,l=%s kwh=1 " + AT;
     assertThat(post(path, longest.formatted("v".repeat(16_375)))).contains("over 16378 bytes");

@@ -31,6 +31,23 @@ public final class DataPoints {
     return ofValues == null ? values.cardinality() : count(ofValues, values.stream());
   }
 
+  /** What to report as rejected, if the values at some places are left out with their rows. */
+  public int rejected(BitSet values, int rows) {
+    return ofValues == null || rows == 0 ? rows : Math.max(1, among(values));
+  }
+
+  /** For the values that are left then. */
+  public DataPoints without(BitSet values) {
+    int[] all = ofValues;
+    return all == null || values.isEmpty()
+        ? this
+        : new DataPoints(
+            IntStream.range(0, all.length)
+                .filter(place -> !values.get(place))
+                .map(place -> all[place])
+                .toArray());
+  }
+
   private static int count(int[] ofValues, IntStream places) {
     BitSet points = new BitSet();
     places.forEach(place -> points.set(ofValues[place]));

@@ -7,10 +7,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/**
- * Run it with {@code JAZZER_FUZZ=1 mvn -Dquick -pl testing/sim -am package
- * -Dtest=WideWritesFuzzTest}. Otherwise it is off, as its agent would slow the other tests.
- */
+/** Off unless it is run as {@code docs/testing.md} says, since its agent would slow other tests. */
 @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
 final class WideWritesFuzzTest {
   static Stream<byte[]> seeds() {
