@@ -8,6 +8,6 @@
 
 **Fix.** The store has the deletes up to the last in its settings, which are read again once the manifests are copied. Later ones are listed, kept or undone as after a backup. It costs nothing.
 
-**What is left,** from reading. A copy that was itself started and made deletes has ids of its own, and the other store's deletes with lower ids are taken to be in it.
+**The same mistake elsewhere.** A copy that was started and made a delete of its own took its original's earlier erasures to be in it, by their lower ids. If each store has a delete that the other lacks, the other now counts as another cluster.
 
-**Test.** `OtherClustersErasuresTest.aCopyOfTheStoreLacksTheDeletesThatItsClusterMadeSince`.
+**Test.** `OtherClustersErasuresTest.aCopyOfTheStoreLacksTheDeletesThatItsClusterMadeSince` and `aCopyThatHasMadeADeleteOfItsOwnStillLacksItsOriginalsEarlierErasure`.

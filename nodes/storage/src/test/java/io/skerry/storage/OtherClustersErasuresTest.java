@@ -171,10 +171,7 @@ class OtherClustersErasuresTest {
   void aCopyOfTheStoreLacksTheDeletesThatItsClusterMadeSince() throws IOException {
     AuditLog.store(original, new AuditLog.Page(List.of(lineOf(original, 700, 700, 0))));
     finishElsewhere(700);
-    SimStore wentOn = emptyStore();
-    for (String key : original.list("")) {
-      wentOn.put(key, Slice.of(original.get(key).orElseThrow()));
-    }
+    SimStore wentOn = copyOfOriginal();
     AuditLog.store(wentOn, new AuditLog.Page(List.of(lineOf(wentOn, 1_200, 1_200, 2))));
     var restore =
         new Restore(new Copier(original, restored, Workforce.SERIAL), OptionalLong.empty(), false);
@@ -182,6 +179,28 @@ class OtherClustersErasuresTest {
     assertThat(restore.erasures().plainDeletes()).extracting(AuditLine::id).containsExactly(1_200L);
     restore.erasures().keepPlainDeletes();
     assertThat(markersAfterRunning(restore)).containsExactly(2L);
+  }
+
+  @Test
+  void aCopyThatHasMadeADeleteOfItsOwnStillLacksItsOriginalsEarlierErasure() throws IOException {
+    SimStore wentOn = copyOfOriginal();
+    erase(wentOn, 500, 500, 1);
+    AuditLog.store(original, new AuditLog.Page(List.of(lineOf(original, 700, 700, 0))));
+    finishElsewhere(700);
+    SettingsStore.update(
+        original, old -> old.with(Deletes.SETTING, old.get(Deletes.SETTING).reached(700, 700)));
+    var restore =
+        new Restore(new Copier(original, restored, Workforce.SERIAL), OptionalLong.empty(), false);
+    restore.erasures().learnFrom(wentOn);
+    assertThat(markersAfterRunning(restore)).containsExactly(1L);
+  }
+
+  private SimStore copyOfOriginal() throws IOException {
+    SimStore copy = emptyStore();
+    for (String key : original.list("")) {
+      copy.put(key, Slice.of(original.get(key).orElseThrow()));
+    }
+    return copy;
   }
 
   @ParameterizedTest

@@ -128,7 +128,7 @@ public final class LaterErasures {
             Long.MIN_VALUE,
             deletes.lastId(),
             new LevelStore(store).level());
-    erasures.learnFrom(store);
+    erasures.learnFromCopied(store);
     return erasures;
   }
 
@@ -144,11 +144,25 @@ public final class LaterErasures {
 
   /** Takes in the audit log of a cluster's own store, which may be the one that was copied. */
   public void learnFrom(ObjectStore cluster) throws IOException {
-    if (latest == null ? hasSameId(cluster) : latest.isTakenFrom(cluster)) {
-      own.addAll(read(cluster, ownPages, ownGaps));
+    if (latest == null ? hasSameId(cluster) && !hasParted(cluster) : latest.isTakenFrom(cluster)) {
+      learnFromCopied(cluster);
     } else {
       learnFromAnother(cluster);
     }
+  }
+
+  void learnFromCopied(ObjectStore cluster) throws IOException {
+    own.addAll(read(cluster, ownPages, ownGaps));
+  }
+
+  /** Whether it and the copied store each have a delete that the other lacks. */
+  private boolean hasParted(ObjectStore copy) throws IOException {
+    if (!unreadPages().isEmpty()) {
+      return false;
+    }
+    Set<AuditLine> theirs = Set.copyOf(read(copy, new HashSet<>(), new HashSet<>()));
+    return own.stream().anyMatch(line -> !line.isPurge() && !theirs.contains(line))
+        && theirs.stream().anyMatch(line -> !line.isPurge() && !own.contains(line));
   }
 
   /** The same for another cluster, or for a copy, which has its own later deletes. */

@@ -242,7 +242,7 @@ public final class Restore {
   /** The settings that were just read may have no more than the audit's lines of those. */
   private void learnOfDeletesMeanwhile() throws IOException {
     List<String> accepted = erasures.unreadPages();
-    erasures.learnFrom(source);
+    erasures.learnFromCopied(source);
     for (String page : erasures.unreadPages()) {
       if (!accepted.contains(page)) {
         throw new IOException(page + " is damaged, so the deletes during the restore are unknown");
