@@ -12,6 +12,6 @@ The requests are the same, and the manual promises the second. Micrometer never 
 
 **Cost.** Such deltas share no rows and have uneven times, so they take more room. A correction of one must name its nanosecond. One that is resent across the finalize counts twice.
 
-**Left.** A last delta that equals its step looks like a resend, and one in a million others gets the same nanosecond.
+**Left.** A last delta that equals its step looks like a resend, and one in a million others gets the same nanosecond. Any other sender's second delta replaces its first, as the script `second_delta_of_step_replaces_first` shows.
 
 **Test.** `ExactNamesTest.micrometersLastDeltaIsKeptBesideItsStepAndAResendIsNot`.

@@ -7,8 +7,6 @@ Found by an independent test of the clients. A delta of 10 that was resent in th
 **Fix.** From format level 7 the digest is of the value with the shortest lengths. That is what most protobuf senders send, so their series go on.
 The library could have re-encoded it, but builds an object for each element of up to 8 MiB.
 
-In the same place, JSON's `-0` was stored as `0`: neither an integer token nor a decimal keeps that sign.
-
 **Cost.** A sender of `process.command_args` as JSON, or with padded lengths, begins new series once, at the finalize.
 
-**Test.** `ExactNamesTest.commandArgumentsHaveOneDigestInBothEncodings` and `aNegativeZeroKeepsItsSign`.
+**Test.** `ExactNamesTest.commandArgumentsHaveOneDigestInBothEncodings`.

@@ -146,7 +146,7 @@ public final class PartEntry {
   /** The same with at least one definition, as {@link PackedTexts}. */
   public static Slice withPacked(TablePlace place, Slice definitions) {
     Slice entry = withoutPart(place, definitions);
-    entry.array()[entry.offset()] += PACKED_VERSION - TABLE_VERSION;
+    entry.array()[entry.offset()] += (byte) (PACKED_VERSION - TABLE_VERSION);
     return entry;
   }
 

@@ -107,8 +107,9 @@ class ExactNamesTest {
         {'resourceMetrics':[{'resource':{'attributes':[{'key':'process.command_args','value':
         {'arrayValue':{'values':[{'stringValue':'node'},{'stringValue':''},{'intValue':7}]}}}]},
         'scopeMetrics':[{'metrics':[%s]}]}]}
-        """;
-    byte[] text = json.formatted(metric("g", GAUGE)).replace('\'', '"').getBytes(UTF_8);
+        """
+            .formatted(metric("g", GAUGE));
+    byte[] text = json.replace('\'', '"').getBytes(UTF_8);
     var resource = ResourceMetrics.newBuilder();
     var attribute = resource.getResourceBuilder().addAttributesBuilder();
     var array = attribute.setKey("process.command_args").getValueBuilder().getArrayValueBuilder();
