@@ -6,7 +6,9 @@
 
 **Cause.** Each schema takes about a kilobyte, and an entry is applied whole. Past 32,768 measurements every name is in doubt, and `Naming` passed over all of the buffer's schemas for each 2 MiB of questions.
 
-**Fix.** A request may have 100,000 different sets of fields, with 2M names in them. Past that it gets 413. A flush's questions may take a quarter of the buffer's size, so it makes a few passes whatever that size is. That also serves entries which 0.9.0 has logged.
+**Fix.** A request may have 100,000 different sets of fields, with 500,000 names in them. Past that it gets 413. A flush's questions may take a quarter of the buffer's size, so it makes a few passes whatever that size is. That also serves entries which 0.9.0 has logged.
+
+**Tried.** With 2M names, the worst request took 433 MiB, and a light writer was refused for 28 s.
 
 **Cost.** A new refusal. Agents send a few thousand lines at a time, and `skerry import` at most 10,000.
 

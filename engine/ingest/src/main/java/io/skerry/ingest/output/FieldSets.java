@@ -7,8 +7,8 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Each different set of fields takes about a kilobyte of a write buffer, and each of its names a
- * hundred bytes more. A log entry is applied whole, so only the request's size can bound that.
+ * Each different set of fields takes about a kilobyte of a write buffer, and each of its names 160
+ * bytes more. A log entry is applied whole, so only the request's size can bound that.
  */
 public final class FieldSets {
   private FieldSets() {}

@@ -48,8 +48,8 @@ public final class Limits {
   /** A request's different sets of fields. Outside line protocol, that is about its metrics. */
   public static final int FIELD_SETS = 100_000;
 
-  /** The names in all those sets together. */
-  public static final int FIELD_SET_NAMES = 2_000_000;
+  /** The names in all those sets together. Both limits at once fit in a default write buffer. */
+  public static final int FIELD_SET_NAMES = 500_000;
 
   /** The bounds of one OTLP histogram, or the quantiles of one summary. */
   public static final int BUCKETS = 1000;

@@ -394,8 +394,8 @@ class LineProtocolTest {
     assertThat(parseLines(300_000, line -> own.apply(line % 50_000)).rejected()).isZero();
 
     String fields = repeat(5000, "f%d=0");
-    assertThat(parseLines(500, line -> "h" + line % 400 + " " + fields).rejected()).isZero();
-    assertThatThrownBy(() -> parseLines(401, line -> "h" + line + " " + fields))
+    assertThat(parseLines(200, line -> "h" + line % 100 + " " + fields).rejected()).isZero();
+    assertThatThrownBy(() -> parseLines(101, line -> "h" + line + " " + fields))
         .isInstanceOfSatisfying(BodyException.class, bad -> assertThat(bad.tooLarge()).isTrue());
   }
 
