@@ -10,6 +10,6 @@ It is what the fix for [failovers](failover_lifts_series_limit.md) left. 0.7.0 t
 
 **Weighed, and not built.** Passing as many series as the manifest's files have would let one token use up the room of another's fleet. A sketch of each token's series at the gateway would not know them after a restart.
 
-**Cost, and what is left.** A leader passes once over the table when it is first asked about a region. Known labels under another known name still pass meanwhile. All rows do if the table has started again within two days, or the region cannot be read at all: nothing then tells a fleet from a leak.
+**Cost, and what is left.** A leader passes once over the table when it is first asked about a region. Known labels under another known name still pass meanwhile, as `unread_region_passes_known_names` shows. All rows do if the table has started again within two days, or the region cannot be read at all: nothing then tells a fleet from a leak.
 
 **Test.** `SeriesLimitTest.aLeaderThatCannotReadItsRecentFilesPassesTheFleetButNoLeak`, and the script.

@@ -18,7 +18,6 @@ import org.agrona.collections.LongHashSet;
  * since a longer period may show them again. Deleted ones do not.
  */
 record StoredSpellings(RegionView view) {
-  /** Decides a buffer's names, given a way to search what is older. */
   /** Each search passes over the buffers, so it must grow with them. The flush has this heap. */
   private static final int SEARCH_SHARE = 4;
 
@@ -29,6 +28,7 @@ record StoredSpellings(RegionView view) {
     public void check() {}
   }
 
+  /** Decides a buffer's names, given a way to search what is older. */
   private interface Namer {
     BufferContents name(BufferContents buffer, Consumer<SpellingSearch> older);
   }
