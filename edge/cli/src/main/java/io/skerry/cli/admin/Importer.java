@@ -49,7 +49,8 @@ final class Importer {
     try (var reader = new SeriesReader(source, in, SERIES_MEMORY_BYTES)) {
       for (SeriesReader.Series series; (series = reader.next(announcements)) != null; count++) {
         check.accept(series);
-        if (series.twiceValued() instanceof String time) {
+        String time = series.twiceValued();
+        if (time != null) {
           System.err.println(
               series.where() + ": " + RepeatedTimes.refusal("the timestamp " + time));
           totals.rejected().addAndGet(series.values().count());

@@ -304,7 +304,8 @@ public final class EntryApplier {
       // unreadable.
       Buffer live = buffers.live();
       buffers.freeze(marks.toList(), spellings);
-      if (live != null && live.setAside() instanceof MalformedRows rows) {
+      MalformedRows rows = live == null ? null : live.setAside();
+      if (rows != null) {
         LOG.error("region {}: {}", region, rows.describe());
       }
       changes.onFrozen(buffers.applied());

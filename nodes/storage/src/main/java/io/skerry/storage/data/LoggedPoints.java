@@ -243,7 +243,8 @@ public final class LoggedPoints {
     replicatedInBatch.clear();
     if (buffer != null) {
       BufferSnapshot batch = ranked ? buffer.freeze() : buffer.freeze().asOrdered();
-      if (buffer.setAside() instanceof MalformedRows rows) {
+      MalformedRows rows = buffer.setAside();
+      if (rows != null) {
         LOG.error("region {}: {}", latest.region(), rows.describe());
       }
       var erasures = new Erasures(Cutoffs.NONE, latest.tombstones());
