@@ -4,8 +4,10 @@ import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.Notes;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
+import io.skerry.promql.pipeline.FinalAggregation;
 import io.skerry.promql.pipeline.Fragment;
 import io.skerry.promql.pipeline.Partial;
+import io.skerry.promql.plan.Division;
 import io.skerry.promql.plan.Lookbacks;
 import io.skerry.promql.plan.Planner;
 import io.skerry.promql.plan.PushDown;
@@ -21,7 +23,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +44,13 @@ public final class Query {
 
   private static final int BYTES_PER_CHARACTER = 32;
 
+  /** What a slice is planned from. */
+  private record Source(
+      Expr expr, QueryTimes times, Grid steps, Lookbacks lookbacks, PushDown pushDown) {}
+
   private final List<Fragment> fragments = new ArrayList<>();
   private final List<Function<Run, Result>> slices = new ArrayList<>();
+  private final List<Source> sources = new ArrayList<>();
   private final List<Integer> sliceOfFragment = new ArrayList<>();
   private final QueryBudget budget;
   private final Notes notes = new Notes();
@@ -89,6 +99,18 @@ public final class Query {
     return query;
   }
 
+  /** Checks a query's functions and types, whichever times it may be run for. */
+  public static void check(String text, QueryBudget budget) {
+    new Query(budget)
+        .addSlice(
+            new Source(
+                Parser.parse(text, QueryTimes.STAND_IN),
+                QueryTimes.instant(0),
+                Grid.instant(0),
+                Lookbacks.of(Planner.LOOKBACK_DEFAULT_MILLIS),
+                PushDown.UNPARTITIONED));
+  }
+
   private Query(QueryBudget budget) {
     this.budget = budget;
   }
@@ -101,10 +123,17 @@ public final class Query {
       Lookbacks lookbacks,
       PushDown pushDown) {
     budget.reserve(SLICE_BYTES + (long) BYTES_PER_CHARACTER * text.length());
-    var planner = new Planner(times, lookbacks, pushDown, fragments, budget, notes);
-    Expr expr = Parser.parse(text, times, place);
+    addSlice(new Source(Parser.parse(text, times, place), times, steps, lookbacks, pushDown));
+  }
+
+  private void addSlice(Source source) {
+    var planner =
+        new Planner(source.times, source.lookbacks, source.pushDown, fragments, budget, notes);
     Function<Run, Result> slice =
-        times.isInstant() ? instant(planner, expr, steps) : range(planner, expr, steps);
+        source.times.isInstant()
+            ? instant(planner, source.expr, source.steps)
+            : range(planner, source.expr, source.steps);
+    sources.add(source);
     sliceOfFragment.addAll(
         Collections.nCopies(fragments.size() - sliceOfFragment.size(), slices.size()));
     slices.add(slice);
@@ -112,6 +141,45 @@ public final class Query {
 
   public List<Fragment> fragments() {
     return fragments;
+  }
+
+  /** One slice as a query of its own. */
+  public Query alone(int slice, boolean joinsInRegions, QueryBudget memory) {
+    Source source = sources.get(slice);
+    PushDown pushDown = joinsInRegions ? source.pushDown : source.pushDown.withoutJoins();
+    var query = new Query(memory);
+    query.addSlice(new Source(source.expr, source.times, source.steps, source.lookbacks, pushDown));
+    return query;
+  }
+
+  /** How its series can be divided into parts that are finished one at a time, if they can. */
+  public Optional<Division> division() {
+    return Division.of(sources.getFirst().expr);
+  }
+
+  /**
+   * Computes the answer of a range query with one slice, with one part's outputs in memory at a
+   * time. It hands on each series once.
+   *
+   * @param parts each has all partials with some of the {@link #division}'s hashes
+   * @param totals pays for what is kept from one part to the next
+   */
+  public void finishInParts(
+      Iterator<List<List<Partial>>> parts, QueryBudget totals, Consumer<List<Result.Series>> sink) {
+    Grid steps = sources.getFirst().steps;
+    FinalAggregation total = division().orElseThrow().newTotal(steps.count(), totals);
+    for (long keptBytes = budget.reservedBytes(); parts.hasNext(); ) {
+      List<Result.Series> part = seriesOf(finish(parts.next()));
+      if (total == null) {
+        sink.accept(part);
+      } else {
+        part.forEach(series -> total.add(series.toRow(steps, budget)));
+      }
+      budget.release(budget.reservedBytes() - keptBytes);
+    }
+    if (total != null) {
+      sink.accept(Result.Series.of(total.finish(""), steps, totals));
+    }
   }
 
   public int sliceCount() {

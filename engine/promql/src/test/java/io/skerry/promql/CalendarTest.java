@@ -1,6 +1,7 @@
 package io.skerry.promql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.CalendarStep;
@@ -86,7 +87,8 @@ class CalendarTest {
         "[step() / 2] offset step()         | 372 372 336 372",
         "[step():1h] offset step()          | 744 744 672 743",
         "[step()] offset 1h                 | 744 672 743 720",
-        "[step()] offset (step() - 1d)      | 744 672 743 720",
+        "[step()] offset (step() - 1d)      | 744 744 672 743",
+        "[2 * step() + 1h]                  | 1489 1417 1416 1464",
         "[min_of(step(), 30d)]              | 720 672 720 720"
       })
   void multiplesOfAStepCountMonths(String range, String hours) {
@@ -127,6 +129,26 @@ class CalendarTest {
             LongStream.of(hours.millis())
                 .mapToDouble(millis -> Instant.ofEpochMilli(millis).atZone(zone).getHour())
                 .toArray());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum_over_time(consumption(m[1h])[3 * step():step()])",
+        "sum_over_time(consumption(m[step()])[90d:1d])",
+        "sum_over_time(consumption(m[1h] offset step())[step():1h])",
+        "sum_over_time(m offset step()[step():1h])",
+        "consumption(m[step()] @ start())",
+        "m @ end() offset step()",
+        "sum_over_time(m[step():1h] @ 5)"
+      })
+  void aStepThatWouldNotFollowTheCalendarIsRefused(String text) {
+    ZoneId zone = ZoneId.of("Europe/Berlin");
+    long start = midnight("2026-02-01", zone);
+    assertThatThrownBy(() -> answer(text, start, start, Period.ofMonths(1), zone))
+        .hasMessageContaining("step() cannot stand");
+    var fixed = new QueryTimes(start, start, 86_400_000);
+    assertThat(TestStore.plan(text, fixed, true, TestStore.budget()).fragments()).hasSize(1);
   }
 
   private Result.Series answer(String text, long start, long end, Period period, ZoneId zone) {

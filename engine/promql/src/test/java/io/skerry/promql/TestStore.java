@@ -110,6 +110,10 @@ final class TestStore {
   }
 
   static Answer run(Query query, List<SeriesSnapshot> shards, QueryBudget budget) {
+    return new Answer(query.finish(outputs(query, shards, budget)), query.notes());
+  }
+
+  static List<List<Partial>> outputs(Query query, List<SeriesSnapshot> shards, QueryBudget budget) {
     List<Fragment> fragments = query.fragments();
     List<Pipeline> pipelines =
         fragments.stream().map(fragment -> overWire(Pipeline.class, fragment.pipeline())).toList();
@@ -135,7 +139,7 @@ final class TestStore {
     }
     runner.drain(sink);
     combined.drain(sink);
-    return new Answer(query.finish(outputs), query.notes());
+    return outputs;
   }
 
   private static <T> T overWire(Class<T> type, T value) {

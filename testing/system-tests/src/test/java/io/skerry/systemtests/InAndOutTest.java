@@ -490,6 +490,8 @@ class InAndOutTest {
         .contains("\"columns\":[\"name\"],\"values\":[[\"shown\"]]");
     assertThat(get("/-/healthy", "")).contains("healthy");
     assertThat(get("/-/ready", "")).isEqualTo(get("/ready", ""));
+    assertThat(get("/api/v1/format_query?query=", "consumption(a[step()]offset(2*step()))"))
+        .contains("consumption(a[step()] offset (2 * step()))");
     assertThat(get("/api/v1/format_query?query=", "sum(a)by(b)/2"))
         .contains("\"data\":\"sum by (b) (a) / 2\"");
     JsonNode tree =

@@ -94,6 +94,7 @@ abstract sealed class ParquetColumn {
     private final ByteWriter places = new ByteWriter();
     private int nextRow;
     private int count;
+    private boolean hasNan;
 
     Values(ColumnDescriptor descriptor) {
       super(descriptor);
@@ -107,6 +108,7 @@ abstract sealed class ParquetColumn {
         double value = Double.longBitsToDouble(bits[index]);
         // The library is slow to find that a value changes no statistic.
         if (!(value > lowest && value < highest)) {
+          hasNan |= Double.isNaN(value);
           statistics.updateStats(value);
           lowest = value < lowest ? value : lowest;
           highest = value > highest ? value : highest;
@@ -154,6 +156,11 @@ abstract sealed class ParquetColumn {
     void endPage(PageWriter out, int rows, ParquetLevels labels) throws IOException {
       defined.add(false, rows - nextRow);
       statistics.incrementNumNulls(rows - count);
+      if (hasNan) {
+        // Bounds leave NaN out, and DuckDB trusts them. One page without any voids its row group's.
+        statistics = Statistics.createStats(descriptor.getPrimitiveType());
+        hasNan = false;
+      }
       boolean isText =
           descriptor.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.BINARY;
       if (!isText && dictionary.encode(plain, places)) {

@@ -38,6 +38,10 @@ final class QueryEndpoints {
     return new Evaluation(request, times, disk, leastSlices);
   }
 
+  Spool newSpool() {
+    return new Spool(disk.newBudget());
+  }
+
   Evaluation.Answer inTurn(Request request, Evaluation evaluation) throws IOException {
     return turns.run(request, evaluation::run);
   }

@@ -10,15 +10,20 @@ import io.skerry.query.fanout.ClusterReader;
 import io.skerry.query.fanout.Read;
 import io.skerry.query.fanout.ReadListener;
 import io.skerry.query.fanout.ReadRequest;
+import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadCost;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.runtime.http.HttpExchange;
+import io.skerry.series.Labels;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.RetentionGaps;
 import io.skerry.series.retention.RolledUpTimes;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -28,6 +33,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -272,8 +278,12 @@ final class Request implements AutoCloseable {
 
   /** The same, but it gives no warning, and another task may follow one that was stopped. */
   void search(ReadTask task, ChunkHandler handler) throws IOException {
+    search(requestFor(task), handler);
+  }
+
+  private void search(ReadRequest request, ChunkHandler handler) throws IOException {
     try (QueryBudget memory = budget.newPart()) {
-      begin(requestFor(task), false, memory);
+      begin(request, false, memory);
       receive(true, handler);
       // This comes behind all that the read has left in the queue.
       context.loop().post(() -> events.add(new StartOver()));
@@ -307,8 +317,8 @@ final class Request implements AutoCloseable {
   }
 
   /** Rollups are made of what showed, so they cannot tell what a lower revision had. */
-  private void refuseRevisionsOfRollups(ReadTask task) {
-    if (parameters.maxRevision().isPresent() && mayMeetRollups(task.filters())) {
+  private void refuseRevisionsOfRollups(ReadTask task) throws IOException {
+    if (parameters.maxRevision().isPresent() && selectsRolledUp(task.filters())) {
       throw QueryException.execution(
           ("points before %s may be rolled up, and rollups keep only what showed: start later, or"
                   + " leave out max_revision")
@@ -316,8 +326,35 @@ final class Request implements AutoCloseable {
     }
   }
 
-  private ReadRequest requestFor(ReadTask task) {
+  /** A rule by a label may take any selector's series, so this looks for one that it does take. */
+  private boolean selectsRolledUp(List<ReadTask.Filter> filters) throws IOException {
+    var found = new AtomicBoolean();
+    for (ReadTask.Filter filter : new LinkedHashSet<>(filters)) {
+      if (!found.get() && mayMeetRollups(List.of(filter))) {
+        long min = filter.minNanos();
+        long max = Math.min(filter.maxNanos(), rolledUp.latestNanos());
+        var old = new ReadTask.Filter(filter.conditions(), min, max, Selection.Need.LABELS);
+        search(
+            unchecked(new ReadTask.ListSeries(throughBuckets(List.of(old)))),
+            chunk -> {
+              for (Labels labels : Chunks.readLabels(chunk)) {
+                var key =
+                    new SeriesKey().set(labels.metric(), labels.key(), 0, labels.key().length);
+                found.compareAndSet(false, rolledUp.timesOf(key).overlaps(min, max));
+              }
+              return !found.get();
+            });
+      }
+    }
+    return found.get();
+  }
+
+  private ReadRequest requestFor(ReadTask task) throws IOException {
     refuseRevisionsOfRollups(task);
+    return unchecked(task);
+  }
+
+  private ReadRequest unchecked(ReadTask task) {
     ReadRequest usual = ReadRequest.of(task, context.cluster(), parameters.fromFollowers());
     return limits.applyTo(parameters.allowsCache() ? usual : usual.withoutCache());
   }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * is made when it is first needed, and has no name, so no crash leaves it behind.
  */
 final class Spool implements AutoCloseable {
-  private static final int BLOCK_BYTES = 32 << 10;
+  static final int BLOCK_BYTES = 32 << 10;
 
   private record Block(int bin, long position, int length) {}
 

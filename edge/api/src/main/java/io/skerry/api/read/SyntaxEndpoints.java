@@ -2,15 +2,14 @@ package io.skerry.api.read;
 
 import io.skerry.promql.Query;
 import io.skerry.promql.model.Matching;
-import io.skerry.promql.plan.Planner;
 import io.skerry.promql.plan.ValueType;
 import io.skerry.promql.syntax.Expr;
 import io.skerry.promql.syntax.Parser;
 import io.skerry.promql.syntax.Printer;
-import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.series.Matcher;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** {@code format_query}, and {@code parse_query} with the tree that Prometheus' web page reads. */
@@ -18,19 +17,19 @@ final class SyntaxEndpoints {
   private SyntaxEndpoints() {}
 
   static void format(Request request, JsonResponse out) {
-    out.beginData().string(Printer.format(parse(request))).raw("}\n");
+    out.beginData().string(Printer.format(parse(request, Parser::parseAsWritten))).raw("}\n");
   }
 
   static void tree(Request request, JsonResponse out) {
-    write(parse(request), out.beginData());
+    write(parse(request, Parser::parseWithFixedDurations), out.beginData());
     out.raw("}\n");
   }
 
-  private static Expr parse(Request request) {
+  private static Expr parse(Request request, Function<String, Expr> parser) {
     String text = request.parameters().text("query").orElseThrow(() -> Parameters.missing("query"));
-    Expr expr = Parser.parseAsWritten(text);
+    Expr expr = parser.apply(text);
     // Planning is what checks functions and types.
-    Query.plan(text, QueryTimes.instant(0), Planner.LOOKBACK_DEFAULT_MILLIS, request.budget());
+    Query.check(text, request.budget());
     return expr;
   }
 

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One query's share of memory, and the flag that stops its work. Thread-safe. */
 public final class QueryBudget implements ScanGuard, AutoCloseable {
+  private static final String OUTGROWN =
+      " MiB of memory: select fewer series, aggregate, or use a larger step";
+
   private final QueryMemory memory;
   private final @Nullable QueryBudget whole;
 
@@ -54,6 +57,11 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
     return bytes;
   }
 
+  /** Whether a query failed for asking more than one may have, on whichever node. */
+  public static boolean wasOutgrown(QueryException failure) {
+    return failure.getMessage().contains(OUTGROWN);
+  }
+
   /** Whether it has asked for more than one query may have, since the last call. */
   public synchronized boolean takeOutgrown() {
     boolean was = outgrown;
@@ -97,8 +105,7 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
     } else if (reservedBytes + bytes > memory.queryBytesMax()) {
       outgrown = true;
       throw QueryException.execution(
-          "the query needs more than its %d MiB of memory: select fewer series, aggregate, or use a larger step"
-              .formatted(memory.queryBytesMax() >> 20));
+          "the query needs more than its " + (memory.queryBytesMax() >> 20) + OUTGROWN);
     } else if (!memory.tryTake(bytes, reservedBytes + bytes, givesWay)) {
       refusedBytes = reservedBytes + bytes;
       throw new QueryException(

@@ -7,8 +7,9 @@ import java.util.Arrays;
 /**
  * One series of an instant vector, with a value or {@link #ABSENT} for each step of a grid.
  *
- * @param dropName whether {@code __name__} is to be removed at the end of the query or subquery.
- *     Until then it keeps series apart, so no node needs to know what series the others hold.
+ * @param dropName whether {@code __name__} and the {@link TypeLabels} are to be removed at the end
+ *     of the query or subquery. Until then it keeps series apart, so no node needs to know what
+ *     series the others hold.
  */
 public record Row(Labels labels, boolean dropName, double[] values) {
   /** No value at this step. It is the stale marker, which arithmetic never produces. */
@@ -23,7 +24,7 @@ public record Row(Labels labels, boolean dropName, double[] values) {
 
   /** A row without a name has none to lose, so rows with equal labels are then the same series. */
   public Row {
-    dropName = dropName && !labels.metric().isEmpty();
+    dropName = dropName && (!labels.metric().isEmpty() || TypeLabels.areIn(labels));
   }
 
   public static boolean present(double value) {

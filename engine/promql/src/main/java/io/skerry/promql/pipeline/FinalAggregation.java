@@ -4,6 +4,7 @@ import io.skerry.promql.model.Aggregator;
 import io.skerry.promql.model.Numbers;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.Row;
+import io.skerry.promql.model.TypeLabels;
 import io.skerry.series.Labels;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -97,7 +98,7 @@ public final class FinalAggregation {
 
   private int find(Labels labels, boolean dropName) {
     budget.check();
-    Labels key = aggregation.grouping().of(labels);
+    Labels key = aggregation.grouping().of(dropName ? TypeLabels.without(labels) : labels);
     Integer group = numbers.get(key);
     if (group == null) {
       budget.reserve(128 + key.heapBytes());

@@ -6,6 +6,7 @@ import io.skerry.promql.model.Operator;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.Row;
+import io.skerry.promql.model.TypeLabels;
 import io.skerry.series.Labels;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
@@ -185,7 +186,7 @@ public final class Partners {
             ? own.retain(name -> grouping.names().contains(name) != grouping.without())
             : own;
     if (!operator.isComparison() || returnBool) {
-      labels = labels.without(Labels.METRIC_NAME);
+      labels = TypeLabels.unnamed(labels);
     }
     for (String name : matching.included()) {
       labels = labels.with(name, partner.copied.get(name));

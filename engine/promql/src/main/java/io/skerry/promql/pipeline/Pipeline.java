@@ -78,6 +78,11 @@ public record Pipeline(RangeCall source, List<Stage> stages, Output output, bool
     return stages.stream().anyMatch(Stage.Joined.class::isInstance);
   }
 
+  /** Whether it has a {@link Stage.WithPartner}. */
+  public boolean joinsByKey() {
+    return stages.stream().anyMatch(Stage.WithPartner.class::isInstance);
+  }
+
   /**
    * What it makes of the stored points. Only a remote read asks for the latest or a rate, and gives
    * them raw.

@@ -406,7 +406,33 @@ public final class Planner {
         left = filters.carry(binary.right(), matched, left);
       }
     }
-    return joins.plan(binary, vector(left, times), vector(right, times));
+    VectorPlan leftPlan = vector(left, times);
+    VectorPlan rightPlan = vector(right, times);
+    return Division.isMask(binary)
+            && leftPlan instanceof VectorPlan.Pushed(Fragment fragment)
+            && fragment.pipeline().dropsName()
+        ? masked(leftPlan, binary.operator(), rightPlan, times)
+        : joins.plan(binary, leftPlan, rightPlan);
+  }
+
+  /**
+   * Keeps some steps of every series, such as a tariff's hours, where the series are. A clamp does
+   * that in every release: it changes no value between the infinities, and drops all if its bounds
+   * are crossed. It also drops the name.
+   */
+  private VectorPlan masked(VectorPlan input, Operator operator, VectorPlan mask, Grid times) {
+    List<Row> rows = rows(mask).apply(new Run(List.of(), budget, notes));
+    Scalars upper =
+        Scalars.tabulate(
+            times.count(),
+            step ->
+                rows.stream().anyMatch(row -> Row.present(row.values()[step]))
+                        == (operator == Operator.AND)
+                    ? Double.POSITIVE_INFINITY
+                    : Double.NEGATIVE_INFINITY,
+            budget);
+    Scalars lower = Scalars.tabulate(upper.values().length, step -> -upper.at(step), budget);
+    return transform(input, ValueFunction.CLAMP, ScalarPlan.of(lower), ScalarPlan.of(upper));
   }
 
   private static List<Row> runStage(Stage stage, List<Row> input, Run run) {

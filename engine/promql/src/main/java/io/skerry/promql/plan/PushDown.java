@@ -26,6 +26,11 @@ public record PushDown(
     return new PushDown(enabled, partitionBy, replicaLabel, false);
   }
 
+  /** A join in a region holds one side's series there. */
+  public PushDown withoutJoins() {
+    return new PushDown(enabled, List.of(), replicaLabel, false);
+  }
+
   public PushDown disabled() {
     return new PushDown(false, List.of(), replicaLabel);
   }

@@ -2,6 +2,7 @@ package io.skerry.promql.plan;
 
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.Row;
 import io.skerry.promql.vector.RowSet;
 import io.skerry.series.Labels;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** A query's answer. */
 public sealed interface Result {
@@ -25,6 +27,14 @@ public sealed interface Result {
   record Series(Labels labels, long[] millis, double[] values) {
     public long heapBytes() {
       return 96 + labels.heapBytes() + 16L * values.length;
+    }
+
+    public Row toRow(Grid times, QueryBudget budget) {
+      Row row = Row.empty(labels, false, times.count(), budget);
+      for (int at = 0; at < millis.length; at++) {
+        row.values()[(int) ((millis[at] - times.startMillis()) / times.stepMillis())] = values[at];
+      }
+      return row;
     }
 
     /** Puts together the answers for ranges that follow one another. */
@@ -45,6 +55,34 @@ public sealed interface Result {
                             .toArray()));
               });
       return whole;
+    }
+
+    /** Joins the neighbours among sorted series that are pieces of one, and share no step. */
+    public static List<Series> joinPieces(List<Series> sorted) {
+      List<Series> whole = new ArrayList<>();
+      for (Series next : sorted) {
+        boolean isPiece = !whole.isEmpty() && whole.getLast().labels.equals(next.labels);
+        whole.add(isPiece ? whole.removeLast().joinedWith(next) : next);
+      }
+      return whole;
+    }
+
+    private Series joinedWith(Series other) {
+      long[] times =
+          LongStream.concat(LongStream.of(millis), LongStream.of(other.millis))
+              .distinct()
+              .sorted()
+              .toArray();
+      if (times.length < millis.length + other.millis.length) {
+        throw QueryException.execution(Row.SAME_LABELS);
+      }
+      double[] all = new double[times.length];
+      for (Series piece : List.of(this, other)) {
+        for (int at = 0; at < piece.millis.length; at++) {
+          all[Arrays.binarySearch(times, piece.millis[at])] = piece.values[at];
+        }
+      }
+      return new Series(labels, times, all);
     }
 
     /** Finishes rows: removes the names that are due to go, and leaves out absent values. */

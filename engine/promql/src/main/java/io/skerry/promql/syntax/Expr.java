@@ -71,12 +71,25 @@ public sealed interface Expr {
       implements Expr {}
 
   /**
+   * The durations of a selector or subquery that have {@code step()} or {@code range()}, as they
+   * were written. The others are empty.
+   */
+  record Texts(String range, String step, String offset) {
+    static final Texts NONE = new Texts("", "", "");
+  }
+
+  /**
    * The {@code offset} and {@code @} modifiers.
    *
    * @param atFunction {@code start} or {@code end}, if the time was written as one of those
    */
-  record Shift(long offsetMillis, @Nullable Long atMillis, @Nullable String atFunction) {
+  record Shift(
+      long offsetMillis, @Nullable Long atMillis, @Nullable String atFunction, Texts texts) {
     public static final Shift NONE = new Shift(0, null, null);
+
+    public Shift(long offsetMillis, @Nullable Long atMillis, @Nullable String atFunction) {
+      this(offsetMillis, atMillis, atFunction, Texts.NONE);
+    }
 
     /** The times at which data is read when evaluating at the given ones. */
     public Grid apply(Grid times) {

@@ -104,13 +104,23 @@ public final class Parser {
 
   /** Parses a query to be shown rather than run, so its parentheses stay in the tree. */
   public static Expr parseAsWritten(String text) {
-    var parser = new Parser(text, QueryTimes.instant(0));
-    parser.keepsParentheses = true;
-    Expr expr = parser.expression(0);
-    parser.expectEnd("an operator");
+    return new Parser(text, QueryTimes.STAND_IN).asWritten();
+  }
+
+  /** The same, for a reader who can be shown durations only as numbers. */
+  public static Expr parseWithFixedDurations(String text) {
+    var parser = new Parser(text, QueryTimes.STAND_IN);
+    Expr expr = parser.asWritten();
     if (parser.timeParser.durationUsesTimes()) {
       throw QueryException.badRequest("a duration with step() or range() cannot be shown");
     }
+    return expr;
+  }
+
+  private Expr asWritten() {
+    keepsParentheses = true;
+    Expr expr = expression(0);
+    expectEnd("an operator");
     return expr;
   }
 
@@ -227,19 +237,23 @@ public final class Parser {
       return operand instanceof Expr.NumberLiteral ? operand : new Expr.Plus(operand);
     }
     boolean parenthesized = lexer.at("(");
+    TimeParser.Start start = timeParser.start();
     Expr expr = primary();
     if (!parenthesized && expr instanceof Expr.Selector selector) {
-      Modifiers before = modifiers();
+      Modifiers before = modifiers(start, "", "");
       if (before.edges == Expr.Edges.ANCHORED) {
         throw misplaced(before.edges.keyword());
       }
       var shifted = new Expr.Selector(selector.matchers(), before.shift);
       expr = before.edges == Expr.Edges.SMOOTHED ? new Expr.Smoothed(shifted) : shifted;
       if (lexer.accept("[")) {
+        TimeParser.Start rangeStart = timeParser.start();
         TimeParser.Range range = timeParser.range();
         if (lexer.at(":")) {
-          return subquery(expr, range);
+          lexer.reset(rangeStart.mark());
+          return subquery(expr, start, rangeStart);
         }
+        String rangeText = timeParser.textIfOfTimes(rangeStart);
         if (!before.shift.equals(Expr.Shift.NONE)) {
           throw lexer.error("no offset or @ modifiers allowed before range");
         }
@@ -247,27 +261,33 @@ public final class Parser {
           throw misplaced(before.edges.keyword());
         }
         lexer.expect("]");
-        Modifiers after = modifiers();
+        Modifiers after = modifiers(start, rangeText, "");
         return new Expr.RangeSelector(
             new Expr.Selector(selector.matchers(), after.shift),
             timeParser.rangeMillis(range, after.offset),
             after.edges);
       }
     } else if (lexer.accept("[")) {
-      return subquery(expr, timeParser.range());
+      return subquery(expr, start, timeParser.start());
     } else if (lexer.at("offset") || lexer.at("@")) {
       throw lexer.error("offset and @ modifiers must follow a selector or a subquery");
     }
     return expr;
   }
 
-  private Expr subquery(Expr inner, TimeParser.Range range) {
+  private Expr subquery(Expr inner, TimeParser.Start innerStart, TimeParser.Start rangeStart) {
+    timeParser.refuseCalendarSteps(innerStart, rangeStart, "in a duration inside a subquery");
+    TimeParser.Range range = timeParser.range();
+    String rangeText = timeParser.textIfOfTimes(rangeStart);
     if (!lexer.accept(":")) {
       throw lexer.error("ranges only allowed for vector selectors; a subquery is [range:step]");
     }
+    TimeParser.Start stepStart = timeParser.start();
     long step = lexer.at("]") ? 0 : timeParser.positiveMillis();
+    timeParser.refuseCalendarSteps(stepStart, timeParser.start(), "in a subquery's step");
+    String stepText = timeParser.textIfOfTimes(stepStart);
     lexer.expect("]");
-    Modifiers modifiers = modifiers();
+    Modifiers modifiers = modifiers(rangeStart, rangeText, stepText);
     if (modifiers.edges != Expr.Edges.PLAIN) {
       throw misplaced(modifiers.edges.keyword());
     }
@@ -281,14 +301,18 @@ public final class Parser {
     return lexer.error(keyword + " must follow a selector's range, once");
   }
 
-  private Modifiers modifiers() {
+  /** The start is that of the selector, or of the subquery's brackets. */
+  private Modifiers modifiers(TimeParser.Start start, String rangeText, String stepText) {
+    String offsetText = "";
     TimeParser.Offset offset = null;
     Expr.Edges edges = Expr.Edges.PLAIN;
     Long at = null;
     String atFunction = null;
     while (true) {
       if (offset == null && lexer.accept("offset")) {
+        TimeParser.Start offsetStart = timeParser.start();
         offset = timeParser.offset();
+        offsetText = timeParser.textIfOfTimes(offsetStart);
       } else if (at == null && lexer.accept("@")) {
         atFunction = lexer.at("start") ? "start" : lexer.at("end") ? "end" : null;
         at = timeParser.atMillis();
@@ -298,7 +322,11 @@ public final class Parser {
         edges = Expr.Edges.SMOOTHED;
       } else {
         TimeParser.Offset given = offset == null ? TimeParser.Offset.NONE : offset;
-        return new Modifiers(new Expr.Shift(given.millis(), at, atFunction), given, edges);
+        if (at != null) {
+          timeParser.refuseCalendarSteps(start, timeParser.start(), "beside @");
+        }
+        var texts = new Expr.Texts(rangeText, stepText, offsetText);
+        return new Modifiers(new Expr.Shift(given.millis(), at, atFunction, texts), given, edges);
       }
     }
   }

@@ -69,7 +69,7 @@ public final class Printer {
       case Expr.RangeSelector(Expr.Selector selector, long range, Expr.Edges edges) ->
           selector(selector)
               + "["
-              + duration(range)
+              + orDuration(selector.shift().texts().range(), range)
               + (edges == Expr.Edges.PLAIN ? "]" : "] " + edges.keyword())
               + shift(selector.shift());
       case Expr.Subquery subquery -> line(subquery.inner()) + window(subquery);
@@ -121,8 +121,12 @@ public final class Printer {
   }
 
   private static String window(Expr.Subquery subquery) {
-    String step = subquery.stepMillis() == 0 ? "" : duration(subquery.stepMillis());
-    return "[" + duration(subquery.rangeMillis()) + ":" + step + "]" + shift(subquery.shift());
+    Expr.Texts texts = subquery.shift().texts();
+    return "[%s:%s]%s"
+        .formatted(
+            orDuration(texts.range(), subquery.rangeMillis()),
+            orDuration(texts.step(), subquery.stepMillis()),
+            shift(subquery.shift()));
   }
 
   private static String shift(Expr.Shift shift) {
@@ -132,10 +136,13 @@ public final class Printer {
     } else if (shift.atMillis() != null) {
       at = " @ " + BigDecimal.valueOf(shift.atMillis(), 3).toPlainString();
     }
-    long offset = shift.offsetMillis();
-    return offset == 0
-        ? at
-        : at + " offset " + (offset < 0 ? "-" : "") + duration(Math.abs(offset));
+    String offset = orDuration(shift.texts().offset(), shift.offsetMillis());
+    return offset.isEmpty() ? at : at + " offset " + offset;
+  }
+
+  /** Zero gives an empty text. */
+  private static String orDuration(String written, long millis) {
+    return written.isEmpty() ? (millis < 0 ? "-" : "") + duration(Math.abs(millis)) : written;
   }
 
   /** Years and weeks appear only where they are exact, since 90d is clearer than 12w6d. */

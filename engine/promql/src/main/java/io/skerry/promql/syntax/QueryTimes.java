@@ -21,6 +21,9 @@ public record QueryTimes(
   /** The most steps in a range query, as in Prometheus. */
   public static final int STEPS_MAX = 11_000;
 
+  /** Gives {@code step()} and {@code range()} a length in a query that is checked and not run. */
+  public static final QueryTimes STAND_IN = new QueryTimes(0, 86_400_000, 86_400_000);
+
   /** Each costs a look into the calendar at every step. */
   private static final int DISTANCES_MAX = 64;
 

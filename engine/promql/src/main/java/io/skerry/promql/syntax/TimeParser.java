@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Parses and evaluates what stands in brackets and after {@code offset} and {@code @}.
  *
- * <p>A calendar's steps differ in length, so there a range or an offset that is a whole multiple of
- * {@code step()} counts steps. From 1 March, {@code [step()] offset step()} is January's 31 days,
- * and not the 28 days that end on 1 February.
+ * <p>A calendar's steps differ in length, so there a whole multiple of {@code step()} in a range or
+ * an offset counts steps. From 1 March, {@code [step()] offset step()} is January's 31 days, and
+ * not the 28 days that end on 1 February.
  */
 final class TimeParser {
   /** Two lengths of a step by which a multiple is known. Products with them are exact. */
@@ -20,8 +20,15 @@ final class TimeParser {
 
   private static final double LONG_SECONDS = 0x1p30;
 
+  private static final double ROUNDING_SECONDS = 1e-4;
+
   /** A range as it was written, whose length may depend on the offset that follows it. */
   record Range(Lexer.Mark mark, long millis, boolean followsCalendar) {}
+
+  /** A duration that is so many times {@code step()}, and a fixed rest. */
+  private record Multiple(int steps, long restMillis) {
+    static final Multiple NONE = new Multiple(0, 0);
+  }
 
   /** An offset, and how many of a calendar's steps that is, or else 0. */
   record Offset(long millis, int steps) {
@@ -31,7 +38,7 @@ final class TimeParser {
   private final Lexer lexer;
   private final QueryTimes times;
   private final CalendarStep.@Nullable Place place;
-  private boolean durationUsesTimes;
+  private int timesRead;
   private double stepSeconds;
   private int stepsRead;
 
@@ -44,7 +51,43 @@ final class TimeParser {
 
   /** Whether a duration so far had {@code step()} or {@code range()} in it. */
   boolean durationUsesTimes() {
-    return durationUsesTimes;
+    return timesRead > 0;
+  }
+
+  /** Where a part of the query begins. */
+  record Start(Lexer.Mark mark, int timesRead, int stepsRead) {}
+
+  Start start() {
+    return new Start(lexer.mark(), timesRead, stepsRead);
+  }
+
+  /** Refuses {@code step()} in a part of the query where it would not follow the calendar. */
+  void refuseCalendarSteps(Start from, Start to, String where) {
+    if (place != null && to.stepsRead > from.stepsRead) {
+      throw lexer.error(
+          "calendar steps differ in length, so step() cannot stand %s: write a fixed duration"
+              .formatted(where));
+    }
+  }
+
+  /** The text of the duration since the start, if that depends on the query's times. Else empty. */
+  String textIfOfTimes(Start since) {
+    if (timesRead == since.timesRead) {
+      return "";
+    }
+    Lexer.Mark end = lexer.mark();
+    var text = new StringBuilder();
+    boolean afterOperand = false;
+    for (lexer.reset(since.mark); lexer.peek().start() < end.current().start(); ) {
+      Lexer.Token token = lexer.next();
+      boolean isSymbol = token.kind() == Lexer.Kind.SYMBOL;
+      boolean isBinary = afterOperand && isSymbol && Operator.withSymbol(token.text()) != null;
+      text.append(isBinary ? " " : "").append(token.text());
+      text.append(isBinary || token.text().equals(",") ? " " : "");
+      afterOperand = !isSymbol || token.text().equals(")");
+    }
+    lexer.reset(end);
+    return text.toString();
   }
 
   /** A subquery's step. */
@@ -72,10 +115,14 @@ final class TimeParser {
       return range.millis;
     }
     DoubleSupplier written = () -> expression(0);
-    int steps = stepsIn(range.mark, written);
+    Multiple multiple = multipleIn(range.mark, written);
+    int steps = multiple.steps;
     long millis =
         place.millisBack(offset.steps + Math.max(1, steps)) - place.millisBack(offset.steps);
-    return positive(steps > 0 ? millis : toMillis(again(range.mark, written, millis / 1e3)));
+    return positive(
+        steps > 0
+            ? millis + multiple.restMillis
+            : toMillis(again(range.mark, written, millis / 1e3)));
   }
 
   /** Arithmetic needs parentheses here: {@code offset 1 + 2} adds 2 to the series. */
@@ -87,16 +134,19 @@ final class TimeParser {
     if (place == null || stepsRead == stepsBefore) {
       return new Offset(millis, 0);
     }
-    int steps = stepsIn(mark, written);
-    return new Offset(steps == 0 ? millis : place.millisBack(steps), steps);
+    Multiple multiple = multipleIn(mark, written);
+    int steps = multiple.steps;
+    return new Offset(steps == 0 ? millis : place.millisBack(steps) + multiple.restMillis, steps);
   }
 
-  /** How many times {@code step()} a duration is, if that is a whole number. Else 0. */
-  private int stepsIn(Lexer.Mark mark, DoubleSupplier written) {
-    double factor = again(mark, written, SHORT_SECONDS) / SHORT_SECONDS;
-    return factor == (int) factor && again(mark, written, LONG_SECONDS) == factor * LONG_SECONDS
-        ? (int) factor
-        : 0;
+  private Multiple multipleIn(Lexer.Mark mark, DoubleSupplier written) {
+    double ofShort = again(mark, written, SHORT_SECONDS);
+    double ofLong = again(mark, written, LONG_SECONDS);
+    int steps = (int) Math.rint((ofLong - ofShort) / LONG_SECONDS);
+    double rest = ofShort - steps * SHORT_SECONDS;
+    return steps != 0 && Math.abs(ofLong - steps * LONG_SECONDS - rest) < ROUNDING_SECONDS
+        ? new Multiple(steps, toMillis(rest))
+        : Multiple.NONE;
   }
 
   /** Evaluates a duration that has been passed once more, for a step of another length. */
@@ -181,7 +231,7 @@ final class TimeParser {
     if (lexer.at("step") || lexer.at("range")) {
       boolean isStep = lexer.at("step");
       callWithoutArguments();
-      durationUsesTimes = true;
+      timesRead++;
       stepsRead += isStep ? 1 : 0;
       return isStep ? stepSeconds : (times.endMillis() - times.startMillis()) / 1e3;
     }

@@ -2,6 +2,7 @@ package io.skerry.promql.vector;
 
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.Row;
+import io.skerry.promql.model.TypeLabels;
 import io.skerry.series.Labels;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -41,8 +42,7 @@ public final class RowSet implements AutoCloseable {
   /** The rows without the names that are due to go, as a query and a subquery end. */
   public static List<Row> dropNames(List<Row> rows, QueryBudget budget) {
     UnaryOperator<Row> drop =
-        row ->
-            row.dropName() ? row.withLabels(row.labels().without(Labels.METRIC_NAME), false) : row;
+        row -> row.dropName() ? row.withLabels(TypeLabels.unnamed(row.labels()), false) : row;
     return namesCannotCollide(rows)
         ? rows.stream().map(drop).toList()
         : relabel(rows, drop, budget);
@@ -54,6 +54,7 @@ public final class RowSet implements AutoCloseable {
         .allMatch(
             row ->
                 row.dropName() == rows.getFirst().dropName()
+                    && !(row.dropName() && TypeLabels.areIn(row.labels()))
                     && row.labels().metric().equals(rows.getFirst().labels().metric()));
   }
 

@@ -16,6 +16,8 @@ class PrinterTest {
           """
           info(m,{__name__="a",b="c"})        | info(m, {__name__="a",b="c"})
           info(m,{})                          | info(m, {})
+          m[step()]offset(12*step())          | m[step()] offset (12 * step())
+          m offset -step()[min_of(range(),-1h+2d):step()/2] | m offset -step()[min_of(range(), -1h + 2d):step() / 2]
           foo/bar                             | foo / bar
           SUM(rate(m{z='1',a=~"x"}[90m]))by(a) | sum by (a) (rate(m{a=~"x",z="1"}[1h30m]))
           topk without()(3,-(a+b)^2)          | topk without () (3, -(a + b) ^ 2)
@@ -40,7 +42,8 @@ class PrinterTest {
 
   @Test
   void aDurationThatDependsOnTheStepIsNotShownAsANumber() {
-    assertThatThrownBy(() -> format("m[step()+1]")).hasMessageContaining("step()");
+    assertThatThrownBy(() -> Parser.parseWithFixedDurations("m[step()+1]"))
+        .hasMessageContaining("step()");
   }
 
   private static String format(String query) {

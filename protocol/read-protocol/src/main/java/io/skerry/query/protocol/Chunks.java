@@ -46,6 +46,13 @@ public final class Chunks {
     }
   }
 
+  /** Those of one such entry. */
+  public static Labels labelsOf(Slice partial) {
+    var in = new ByteReader(partial);
+    in.readVarInt();
+    return Labels.wrap(in.readString(), in.readSized().toArray());
+  }
+
   /**
    * The outputs of each fragment, ready for {@code Query.finish}. If the task had the fragments
    * several times over, each gets the outputs of all its copies. Empties the list of chunks.

@@ -1,0 +1,117 @@
+package io.skerry.api.read;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.promql.Query;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.model.TypeLabels;
+import io.skerry.promql.plan.Division;
+import io.skerry.promql.plan.Result;
+import io.skerry.query.protocol.Chunks;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes an exported result that is larger than a query's memory. Each run of equal steps, such
+ * as a month, is read by itself into a {@link Spool} that has a bin for each part of the query's
+ * {@link Division}. So the disk holds one month of the fleet, and memory a few of its meters.
+ */
+final class PartsExport {
+  private static final int PARTS_MAX = 256;
+
+  /** The bins' open blocks may take this share of a query's memory. */
+  private static final int OPEN_BLOCKS_DIVISOR = 8;
+
+  /** Takes some series of the result. */
+  interface Sink {
+    void accept(List<Result.Series> series) throws IOException;
+  }
+
+  private final Request request;
+  private final Evaluation evaluation;
+  private final Supplier<Spool> spools;
+  private final Division division;
+  private final int parts;
+  private @Nullable Spool spool;
+
+  /** False once a storage node has failed at such a join. */
+  private boolean joinsInRegions = true;
+
+  PartsExport(Request request, Evaluation evaluation, Supplier<Spool> spools, Division division) {
+    this.request = request;
+    this.evaluation = evaluation;
+    this.spools = spools;
+    this.division = division;
+    parts =
+        Math.clamp(
+            request.budget().bytesMax() / OPEN_BLOCKS_DIVISOR / Spool.BLOCK_BYTES, 1, PARTS_MAX);
+  }
+
+  void run(Query whole, Sink sink) throws IOException {
+    for (int slice = 0; slice < whole.sliceCount(); slice++) {
+      try (QueryBudget memory = request.budget().newPart();
+          QueryBudget kept = request.budget().newPart()) {
+        kept.reserve((long) parts * Spool.BLOCK_BYTES);
+        Query query = read(whole, slice, memory);
+        Spool bins = Objects.requireNonNull(spool);
+        query.finishInParts(
+            IntStream.range(0, parts)
+                .mapToObj(part -> Evaluation.load(bins.read(part), query, memory))
+                .iterator(),
+            kept,
+            series -> {
+              try {
+                sink.accept(series);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+      } catch (UncheckedIOException e) {
+        throw new IOException(e);
+      } finally {
+        closeSpool();
+      }
+    }
+  }
+
+  /** Fills the spool, and returns the plan whose outputs it has. */
+  private Query read(Query whole, int slice, QueryBudget memory) throws IOException {
+    Query query = whole.alone(slice, joinsInRegions, memory);
+    try {
+      var _ = request.gather(evaluation.taskOf(query), _ -> newSpool(), this::add);
+      return query;
+    } catch (QueryException failure) {
+      if (!joinsInRegions || !(QueryBudget.wasOutgrown(failure) || TypeLabels.stopped(failure))) {
+        throw failure;
+      }
+      joinsInRegions = false;
+      return read(whole, slice, memory);
+    }
+  }
+
+  private boolean add(Spool bins, Slice chunk) {
+    Chunks.forEachPartial(
+        chunk,
+        (entry, _) ->
+            bins.add(Math.floorMod(division.hashOf(Chunks.labelsOf(entry)), parts), entry));
+    return true;
+  }
+
+  private Spool newSpool() throws IOException {
+    closeSpool();
+    spool = spools.get();
+    return spool;
+  }
+
+  private void closeSpool() throws IOException {
+    if (spool != null) {
+      spool.close();
+      spool = null;
+    }
+  }
+}
