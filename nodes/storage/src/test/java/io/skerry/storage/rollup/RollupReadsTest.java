@@ -81,6 +81,34 @@ final class RollupReadsTest {
   }
 
   @Test
+  void aNanOrARestartInsideABucketChangesNoBill() throws IOException {
+    var odd = new RolledUpRegion(16 << 20);
+    long end = START + 24 * HOUR;
+    for (int minute = -60; minute <= 1440; minute++) {
+      long millis = START + minute * MINUTE;
+      odd.write("kwh", "nan", "", millis, minute == 635 ? Double.NaN : 48_000.0 + minute);
+      odd.write("kwh", "restart", "", millis, minute < 5 ? 60.0 + minute : minute - 5.0);
+      odd.write("kw", "gauge", "", millis, minute % 2 == 0 ? 1.0 : 9.0);
+    }
+    odd.flush();
+    var bills = odd.query("consumption(kwh[1d])", end, end, HOUR);
+    var rises = odd.query("increase(kwh[1d] anchored)", end, end, HOUR);
+    var quarters =
+        RollupPeriods.after(HOUR, List.of(new RollupPeriods.Kept(15 * MINUTE, Policy.FOREVER)));
+    for (Policy policy : List.of(Policy.KEEP_ALL.withPeriod(HOUR, quarters), HOURLY)) {
+      odd.rollUp(policy, end + 10 * HOUR);
+      assertThat(odd.query("consumption(kwh[1d])", end, end, HOUR)).isEqualTo(bills);
+      assertThat(odd.query("increase(kwh[1d] anchored)", end, end, HOUR)).isEqualTo(rises);
+    }
+    Map<String, Integer> pieces = new TreeMap<>();
+    var series = odd.view().open(Selection.of().withUse(Selection.Use.COUNTERS), ScanGuard.NONE);
+    while (series.next()) {
+      pieces.put(series.key().toLabels().get("meter"), series.buckets().size());
+    }
+    assertThat(pieces).isEqualTo(Map.of("gauge", 25, "nan", 26, "restart", 26));
+  }
+
+  @Test
   void anExportHasEachBucketsLastPoint() {
     var exported = region.points(Selection.of(), ScanGuard.NONE);
     assertThat(exported.get("m"))
