@@ -83,7 +83,24 @@ class BackupScanTest implements BackupScan.Sink {
   }
 
   @Test
-  void soIsOneThatCutsItsBucket() throws IOException {
+  void aDeleteOfItsPointsDuringARunIsNamed() throws IOException {
+    BackupScan scan = backUp();
+    scan.erasures().learnFrom(source);
+    List<AuditLine> later =
+        List.of(delete(1, Matcher.metric("absent"), 0), delete(2, Matcher.metric("left"), 0));
+    SettingsStore.update(source, old -> old.with(AuditLog.RECENT, new AuditLog.Page(later)));
+    assertThat(scan.deletedMeanwhile(List.of(Selection.of()), 10, Workforce.SERIAL))
+        .singleElement()
+        .asString()
+        .startsWith("delete 2: ");
+    assertThat(
+            scan.deletedMeanwhile(
+                List.of(Selection.of(Matcher.metric("right"))), 10, Workforce.SERIAL))
+        .isEmpty();
+  }
+
+  @Test
+  void aDeleteThatCutsARestoredPointsBucketIsUndoneToo() throws IOException {
     var hourly = new RollupPeriods(List.of(new RollupPeriods.Kept(3_600_000, Policy.FOREVER)));
     Retention rolling =
         RetentionChange.NONE.applyTo(

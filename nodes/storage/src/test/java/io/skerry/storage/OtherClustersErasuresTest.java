@@ -195,6 +195,35 @@ class OtherClustersErasuresTest {
     assertThat(markersAfterRunning(restore)).containsExactly(1L);
   }
 
+  @Test
+  void anErasureDuringARestoreStopsIt() throws IOException {
+    Restore restore = backUp();
+    restore.erasures().learnFrom(original);
+    erase(original, 1_100, 1_100, 1);
+    assertThatIOException()
+        .isThrownBy(() -> markersAfterRunning(restore))
+        .withMessageContaining("[1100] were erased during the restore");
+    assertThat(ClusterSpec.load(restored)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeleteThatWasUnfinishedWhenTheBackupBeganIsALaterOne(boolean kept) throws IOException {
+    Deletes applying = Deletes.NONE.with(1, 1_100, deletion(1), Deletes.Reach.EVERYWHERE);
+    var page = new AuditLog.Page(List.of(lineOf(original, 1_100, 1_100, 1)));
+    SettingsStore.update(
+        original, old -> old.with(Deletes.SETTING, applying).with(AuditLog.RECENT, page));
+    Restore restore = backUp();
+    assertThat(restore.erasures().plainDeletes()).extracting(AuditLine::id).containsExactly(1_100L);
+    if (kept) {
+      restore.erasures().keepPlainDeletes();
+    } else {
+      assertThat(restore.erasures().undoPlainDeletes()).hasSize(1);
+    }
+    assertThat(markersAfterRunning(restore)).isEqualTo(kept ? List.of(1L) : List.of());
+    assertThat(AuditLog.load(restored, 0)).hasSize(kept ? 1 : 0);
+  }
+
   private SimStore copyOfOriginal() throws IOException {
     SimStore copy = emptyStore();
     for (String key : original.list("")) {

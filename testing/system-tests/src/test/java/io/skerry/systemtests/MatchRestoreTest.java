@@ -105,6 +105,31 @@ class MatchRestoreTest {
     assertThat(value("p_v", 120)).isEqualTo(2);
   }
 
+  @Test
+  void bucketsThatAreHiddenInTheirGraceAreNeitherCutNorFlattened() throws Exception {
+    rollUp("m_v", "1h", "1s");
+    Await.until("the rollups", () -> stored("m_v") == 3);
+    String rule = "/admin/retention?match=m_v&confirm=true";
+    cluster.client().post(rule + "&period=3d&rollup=none&grace=1d");
+    assertThatThrownBy(() -> delete("m_v", 600, 900)).hasMessageContaining("cuts a bucket");
+    delete("m_raw", 600, 900);
+    backUp();
+
+    try (var other =
+        LocalCluster.start(
+            Path.of(backups + "-other"), "--small --storage 1 --replica-interval 1m")) {
+      assertThatThrownBy(
+              () ->
+                  Programs.run(
+                      Programs.skerry(),
+                      "restore",
+                      "--from=" + backups,
+                      "--match=m_v",
+                      "--url=" + other.url()))
+          .hasMessageContaining("nothing was restored");
+    }
+  }
+
   private void assertSumsAreWhole() throws IOException {
     for (String metric : new String[] {"m_v", "m_fine", "m_raw"}) {
       assertThat(value("sum_over_time(" + metric + "[3h])", END)).as(metric).isEqualTo(180);

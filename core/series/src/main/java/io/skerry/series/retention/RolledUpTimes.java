@@ -27,9 +27,19 @@ public final class RolledUpTimes {
   private final long latestNanos;
 
   public RolledUpTimes(ClusterSettings settings) {
+    this(settings, false);
+  }
+
+  /** The same for what is stored, which includes buckets that are hidden in their grace. */
+  public static RolledUpTimes withHidden(ClusterSettings settings) {
+    return new RolledUpTimes(settings, true);
+  }
+
+  private RolledUpTimes(ClusterSettings settings, boolean withHidden) {
+    Cutoffs purgeable = settings.get(Retention.SETTING).purgeable();
     Cutoffs visible = settings.get(Retention.SETTING).visible();
     all.add(new RollupCutoffs(visible));
-    policies.addAll(settings.get(Retention.SETTING).purgeable().policies());
+    policies.addAll(purgeable.policies());
     for (FormerRollups.Former former : settings.get(FormerRollups.SETTING).list()) {
       policies.addAll(former.policies());
     }
@@ -37,7 +47,11 @@ public final class RolledUpTimes {
     for (RollupCutoffs former : settings.get(FormerRollups.SETTING).closed()) {
       all.add(new RollupCutoffs(former.expiry().amongBucketsOf(coarsestMillis)));
     }
-    earliestNanos = visible.amongBucketsOf(coarsestMillis).earliestNanos();
+    for (Policy policy : withHidden ? purgeable.policies() : List.<Policy>of()) {
+      all.add(new RollupCutoffs(new Cutoffs(List.of(policy), visible.clockMillis())));
+    }
+    earliestNanos =
+        (withHidden ? purgeable : visible).amongBucketsOf(coarsestMillis).earliestNanos();
     latestNanos = all.stream().mapToLong(RollupCutoffs::latestNanos).max().orElseThrow();
   }
 

@@ -4,6 +4,10 @@ import io.skerry.api.read.StoredPoints;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.protocol.ReadTask.Filter;
+import io.skerry.series.Labels;
+import io.skerry.series.Matcher;
+import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RolledUpTimes;
 import io.skerry.series.retention.Rollup;
 import java.io.IOException;
@@ -13,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A rollup can only go whole, so a delete whose range cuts one would take points outside that
@@ -20,13 +25,16 @@ import java.util.stream.Collectors;
  * refused, and 01:00:00.001 to 02:00 or 00:00:00.001 to 03:00 would do.
  *
  * <p>The settings say which ends may cut a bucket, and the stored points whether one does.
- * Rolled-up times take no writes, so the answer still holds when the delete runs.
+ * Rolled-up times take no writes, so the answer still holds when the delete runs. A bucket that is
+ * hidden in its grace counts too, since a longer period would show it.
  */
 final class BucketCuts {
   private static final long NANOS_PER_MILLI = 1_000_000;
 
   private final List<Filter> filters;
   private final RolledUpTimes rolledUp;
+  private final RolledUpTimes withHidden;
+  private final Retention retention;
   private final long minNanos;
   private final long maxNanos;
 
@@ -39,6 +47,8 @@ final class BucketCuts {
   BucketCuts(List<Filter> filters, ClusterSettings settings) {
     this.filters = filters;
     rolledUp = new RolledUpTimes(settings);
+    withHidden = RolledUpTimes.withHidden(settings);
+    retention = settings.get(Retention.SETTING);
     minNanos = filters.isEmpty() ? Long.MIN_VALUE : filters.getFirst().minNanos();
     maxNanos = filters.isEmpty() ? Long.MAX_VALUE : filters.getFirst().maxNanos();
     atStart = resolutionsAt(minNanos);
@@ -48,10 +58,39 @@ final class BucketCuts {
   }
 
   private NavigableSet<Long> resolutionsAt(long nanos) {
+    RolledUpTimes times = mayBeHidden(nanos) ? withHidden : rolledUp;
     return filters.stream()
-        .flatMap(filter -> rolledUp.within(filter.between(nanos, nanos).compile()).stream())
+        .flatMap(filter -> times.within(filter.between(nanos, nanos).compile()).stream())
         .map(RolledUpTimes.Reach::resolutionMillis)
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Whether some rule may hide the bucket of a time, and still store it. */
+  private boolean mayBeHidden(long nanos) {
+    Cutoffs visible = retention.visible().amongBucketsOf(withHidden.coarsestMillis());
+    long first = visible.fromBucket(nanos);
+    if (!retention.replaced().isEmpty()) {
+      return first < visible.latestNanos();
+    }
+    long[] hiddenBefore = visible.all().toArray();
+    long[] goneBefore = retention.purgeable().all().toArray();
+    return IntStream.range(0, Math.min(hiddenBefore.length, goneBefore.length))
+        .anyMatch(at -> first < hiddenBefore[at] && goneBefore[at] <= visible.throughBucket(nanos));
+  }
+
+  /** A stored metric that may be rolled up at a bound. No read tells more of hidden series. */
+  private Optional<String> anyHidden(long bound, long fromNanos, long toNanos, StoredPoints points)
+      throws IOException {
+    if (!mayBeHidden(bound)) {
+      return Optional.empty();
+    }
+    return points.storedValues(between(fromNanos, toNanos), Labels.METRIC_NAME, 0).stream()
+        .filter(
+            metric ->
+                between(bound, bound).stream()
+                    .map(each -> each.compile().and(List.of(Matcher.metric(metric))))
+                    .anyMatch(each -> !withHidden.within(each).isEmpty()))
+        .findFirst();
   }
 
   boolean arePossible() {
@@ -67,6 +106,13 @@ final class BucketCuts {
               between(Rollup.bucketStart(minNanos, resolution), minNanos - 1),
               true,
               key -> rolledUp.resolutionAt(key, minNanos) == resolution));
+      refuse(
+          "start",
+          anyHidden(
+              minNanos,
+              Rollup.bucketStart(minNanos, resolution),
+              Rollup.bucketEnd(minNanos, resolution),
+              points));
     }
     // A bucket whose last point is not after the end has nothing outside the range.
     for (long resolution : atEnd) {
@@ -76,6 +122,8 @@ final class BucketCuts {
               between(maxNanos + 1, Rollup.bucketEnd(maxNanos, resolution)),
               false,
               key -> rolledUp.resolutionAt(key, maxNanos) == resolution));
+      refuse(
+          "end", anyHidden(maxNanos, maxNanos + 1, Rollup.bucketEnd(maxNanos, resolution), points));
     }
   }
 

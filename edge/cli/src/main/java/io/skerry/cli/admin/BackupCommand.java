@@ -162,6 +162,18 @@ public final class BackupCommand extends AdminCommand {
     }
   }
 
+  /** The new backup is whole either way, and the next run prunes what is left. */
+  static int prune(Backup backup, int keep) {
+    try {
+      return backup.prune(keep);
+    } catch (IOException failure) {
+      System.err.println(
+          "Warning: the backup is added, but the older ones could not all be deleted: "
+              + failure.getMessage());
+      return 0;
+    }
+  }
+
   private Result backUp(ClusterClient client, String admin) throws IOException {
     if (keep != null && keep < 1) {
       throw new StartupException("--keep must be at least 1");
@@ -181,7 +193,7 @@ public final class BackupCommand extends AdminCommand {
             () -> backup.run(startedMillis, source.location(), UUID.randomUUID()),
             () -> CopyThreads.describe(copier.progress().counts()));
     noteEnd(client, admin);
-    int deleted = keep == null ? 0 : backup.prune(keep);
+    int deleted = keep == null ? 0 : prune(backup, keep);
     Progress.Counts counts = copier.progress().counts();
     return new Result(
         JsonMapper.shared()

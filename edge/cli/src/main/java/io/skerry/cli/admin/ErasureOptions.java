@@ -147,6 +147,13 @@ final class ErasureOptions {
               .formatted(describe(erasures.plainDeletes())));
     }
     erasures.undo(Set.copyOf(undone));
+    List<AuditLine> duringBackup = keepDeletes ? List.of() : erasures.undoPlainDeletes();
+    if (!duringBackup.isEmpty()) {
+      System.err.println(
+          "Warning: these deletes were made while the backup ran, so it lacks their points in the"
+              + " regions that it copied afterwards. An earlier backup may have those:"
+              + describe(duringBackup));
+    }
   }
 
   /** Stops if the restore has points that an erasure may have meant, and nobody has said. */
@@ -174,6 +181,16 @@ final class ErasureOptions {
                   found.stream().limit(DOUBTS_SHOWN).collect(Collectors.joining("\n  ")),
                   found.size() > DOUBTS_SHOWN ? "\n  and more" : "",
                   remedy));
+    }
+  }
+
+  /** Fails if a running cluster may have got points back that were deleted during the restore. */
+  static void refuseIfDeletedMeanwhile(String restored, DoubtSearch search) throws IOException {
+    Collection<String> found = search.run(DOUBTS_SHOWN);
+    if (!found.isEmpty()) {
+      throw new IOException(
+          "%s, but deletes of some of them ran meanwhile, and their points may be back. Repeat those deletes and their purges. They took series such as:%n  %s"
+              .formatted(restored, String.join("\n  ", found)));
     }
   }
 

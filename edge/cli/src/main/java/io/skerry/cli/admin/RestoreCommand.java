@@ -190,6 +190,8 @@ public final class RestoreCommand extends AdminCommand {
     if (range.textsLeftOut() > 0) {
       System.err.printf("Warning: left out %,d texts, which rollups drop%n", range.textsLeftOut());
     }
+    ErasureOptions.refuseIfDeletedMeanwhile(
+        text, limit -> scan.deletedMeanwhile(read, limit, new CopyThreads()));
     if (importer.rejected() > 0) {
       throw new IOException(text + ", and the cluster refused %,d".formatted(importer.rejected()));
     }

@@ -24,7 +24,7 @@ final class RestoredRange {
 
   RestoredRange(Selection asked, ClusterSettings backup, ClusterSettings receiver) {
     this.asked = asked;
-    inBackup = new RolledUpTimes(backup);
+    inBackup = RolledUpTimes.withHidden(backup);
     rolledUp = new RolledUpTimes(receiver);
     pastGrace = new RollupCutoffs(receiver.get(Retention.SETTING).purgeable());
   }

@@ -38,7 +38,7 @@ final class RollupOptions {
    */
   void checkRestore(BackupScan scan, List<Selection> asked, ClusterSettings receiver)
       throws IOException {
-    var inBackup = new RolledUpTimes(scan.backup().settings());
+    var inBackup = RolledUpTimes.withHidden(scan.backup().settings());
     List<Selection> old =
         asked.stream()
             .filter(each -> !inBackup.within(each).isEmpty())

@@ -2,6 +2,7 @@ package io.skerry.storage.backup;
 
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.FileLabels;
 import io.skerry.query.protocol.CandidateRegions;
@@ -50,6 +51,16 @@ final class AuditedDeletes {
     for (FileInfo file : needsValues() ? manifest.files() : List.<FileInfo>of()) {
       FileLabels.read(store, file, labels, unmasker::offer);
     }
+  }
+
+  void search(ObjectStore store, List<ManifestKey> manifests, Workforce workforce)
+      throws IOException {
+    workforce.map(
+        needsValues() ? manifests : List.<ManifestKey>of(),
+        key -> {
+          search(store, StoredManifest.load(store, key));
+          return key;
+        });
   }
 
   /** Oldest first, and exact for the manifests that were searched. */

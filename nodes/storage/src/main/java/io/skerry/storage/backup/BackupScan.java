@@ -38,6 +38,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -188,16 +189,36 @@ public final class BackupScan {
       throws IOException {
     List<Deletes.Delete> doubts =
         erasures.doubtsFor(catalog.cluster(), listedDeletes(), store, manifests(), workforce);
+    return seriesTakenBy(doubts, asked, limit, workforce);
+  }
+
+  /** Likewise some that a delete takes which was made since the erasures were learnt. */
+  public SortedSet<String> deletedMeanwhile(List<Selection> asked, int limit, Workforce workforce)
+      throws IOException {
+    List<AuditLine> lines = erasures.deletesMeanwhile();
+    if (lines.isEmpty()) {
+      return new TreeSet<>();
+    }
+    var audited =
+        new AuditedDeletes(
+            catalog.cluster(), lines.stream().map(AuditLine::withDoubtsTaken).toList());
+    audited.search(store, manifests(), workforce);
+    return seriesTakenBy(audited.deletes(), asked, limit, workforce);
+  }
+
+  private SortedSet<String> seriesTakenBy(
+      List<Deletes.Delete> deletes, List<Selection> asked, int limit, Workforce workforce)
+      throws IOException {
     SortedSet<String> found = new ConcurrentSkipListSet<>();
     forEachRegion(
         workforce,
         (stored, view) -> {
-          for (Deletes.Delete doubt : doubts.stream().filter(stored::lacks).toList()) {
-            for (Selection both : overlaps(doubt.deletion(), asked)) {
+          for (Deletes.Delete delete : deletes.stream().filter(stored::lacks).toList()) {
+            for (Selection both : overlaps(delete.deletion(), asked)) {
               try (SeriesCursor cursor = view.open(both, IN_PARTS)) {
                 while (found.size() < limit && cursor.next()) {
                   if (hasPoint(cursor)) {
-                    found.add("delete " + doubt.id() + ": " + cursor.key());
+                    found.add("delete " + delete.id() + ": " + cursor.key());
                   }
                 }
               }

@@ -14,7 +14,6 @@ import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.UnnotedDoubts;
-import io.skerry.storage.manifest.StoredManifest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +78,12 @@ public final class LaterErasures {
   private Set<AuditLine> keptPlainDeletes = Set.of();
 
   private boolean takesDoubts;
+  private boolean undoesPlainDeletes;
+
+  /** A running cluster's store, and the lines that it had when it was first read. */
+  private record Source(ObjectStore store, List<AuditLine> lines) {}
+
+  private final List<Source> sources = new ArrayList<>();
 
   /** The deletes up to {@code afterId} had finished when the copy began, so none is later. */
   private LaterErasures(
@@ -145,14 +151,37 @@ public final class LaterErasures {
   /** Takes in the audit log of a cluster's own store, which may be the one that was copied. */
   public void learnFrom(ObjectStore cluster) throws IOException {
     if (latest == null ? hasSameId(cluster) && !hasParted(cluster) : latest.isTakenFrom(cluster)) {
-      learnFromCopied(cluster);
+      sources.add(new Source(cluster, learnFromCopied(cluster)));
     } else {
       learnFromAnother(cluster);
     }
   }
 
-  void learnFromCopied(ObjectStore cluster) throws IOException {
-    own.addAll(read(cluster, ownPages, ownGaps));
+  List<AuditLine> learnFromCopied(ObjectStore cluster) throws IOException {
+    List<AuditLine> lines = read(cluster, ownPages, ownGaps);
+    own.addAll(lines);
+    return lines;
+  }
+
+  /** The deletes that the clusters it has learnt from have made since it did. */
+  public List<AuditLine> deletesMeanwhile() throws IOException {
+    return meanwhile(lines -> lines.stream().filter(line -> !line.isPurge()).toList());
+  }
+
+  /** Those that have become erasures since. */
+  List<AuditLine> erasuresMeanwhile() throws IOException {
+    return meanwhile(AuditLog::erasuresAmong);
+  }
+
+  private List<AuditLine> meanwhile(UnaryOperator<List<AuditLine>> kind) throws IOException {
+    Set<AuditLine> added = new TreeSet<>(AuditLog.OLDEST_FIRST);
+    for (Source source : sources) {
+      Set<AuditLine> before = Set.copyOf(kind.apply(source.lines));
+      kind.apply(read(source.store, new HashSet<>(), new HashSet<>())).stream()
+          .filter(line -> !before.contains(line))
+          .forEach(added::add);
+    }
+    return List.copyOf(added);
   }
 
   /** Whether it and the copied store each have a delete that the other lacks. */
@@ -168,6 +197,7 @@ public final class LaterErasures {
   /** The same for another cluster, or for a copy, which has its own later deletes. */
   public void learnFromAnother(ObjectStore cluster) throws IOException {
     List<AuditLine> lines = read(cluster, foreignPages, foreignPages);
+    sources.add(new Source(cluster, lines));
     Set<AuditLine> erasures = Set.copyOf(AuditLog.erasuresAmong(lines));
     boolean isCopy = hasSameId(cluster);
     boolean since = false;
@@ -215,6 +245,22 @@ public final class LaterErasures {
   public void keepPlainDeletes() {
     keptPlainDeletes = Set.copyOf(plainDeletes());
     foreign.addAll(foreignPlainDeletes);
+  }
+
+  /**
+   * Undoes also the plain deletes that were made while the backup ran, and returns those. A region
+   * that was copied after one of them keeps it.
+   */
+  public List<AuditLine> undoPlainDeletes() {
+    undoesPlainDeletes = true;
+    return undoneInCopy().stream().sorted(AuditLog.OLDEST_FIRST).toList();
+  }
+
+  /** The lines of the deletes that the restored settings have, and that are undone all the same. */
+  Set<AuditLine> undoneInCopy() {
+    return plainDeletes().stream()
+        .filter(line -> undoesPlainDeletes && own.contains(line) && line.id() <= copiedThrough)
+        .collect(Collectors.toSet());
   }
 
   /** Those that will be applied, and that left it open whether they meant some other series. */
@@ -302,7 +348,7 @@ public final class LaterErasures {
   }
 
   private boolean isLaterDelete(AuditLine line) {
-    return !line.isPurge() && line.id() > copiedThrough;
+    return !line.isPurge() && line.id() > (latest == null ? copiedThrough : afterId);
   }
 
   private List<AuditLine> foreignErasures() {
@@ -389,6 +435,10 @@ public final class LaterErasures {
                 AuditedDeletes.isUnlisted(line, listed)
                     || AuditedDeletes.isPurgedSince(line, afterId, listed))
         .forEach(line -> lines.put(line.id(), line));
+    for (AuditLine line : undoneInCopy()) {
+      lines.put(line.id(), line);
+      blank.add(line.id());
+    }
     lines.replaceAll((_, line) -> reading.apply(line));
     for (AuditLine line : foreignErasures()) {
       // No manifest may seem to have it already, and it must displace no other.
@@ -403,14 +453,7 @@ public final class LaterErasures {
       }
     }
     AuditedDeletes audited = new AuditedDeletes(cluster, List.copyOf(lines.values()));
-    if (audited.needsValues()) {
-      workforce.map(
-          manifests,
-          key -> {
-            audited.search(store, StoredManifest.load(store, key));
-            return key;
-          });
-    }
+    audited.search(store, manifests, workforce);
     return audited.deletes().stream()
         .map(delete -> blank.contains(delete.id()) ? ofNothing(delete) : delete)
         .toList();
@@ -440,6 +483,7 @@ public final class LaterErasures {
             .min()
             .orElse(Long.MAX_VALUE);
     Set<Long> erased = ownErasures().keySet();
+    Set<AuditLine> undoneInCopy = undoneInCopy();
     List<AuditLine> lines =
         Stream.concat(
                 own.stream()
@@ -448,6 +492,7 @@ public final class LaterErasures {
                             line.isPurge() || line.id() <= lastId || erased.contains(line.id())),
                 foreign.stream().filter(line -> line.id() >= firstForeign))
             .filter(line -> !keptPlainDeletes.contains(line) || !undone.contains(line.id()))
+            .filter(line -> !undoneInCopy.contains(line))
             .distinct()
             .sorted(AuditLog.OLDEST_FIRST)
             .toList();

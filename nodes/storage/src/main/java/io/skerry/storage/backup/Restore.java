@@ -14,6 +14,7 @@ import io.skerry.base.format.Levels;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
+import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import io.skerry.storage.manifest.ManifestProofs;
@@ -179,6 +180,7 @@ public final class Restore {
       new Baseline(epoch, ofLeaves.stream().filter(key -> key.topic() == id).toList())
           .store(draft, topic);
     }
+    refuseIfErasedMeanwhile();
     target.claimFor(draft, epoch);
     target.clearUploads();
     draft.publish(copier.workforce());
@@ -189,9 +191,20 @@ public final class Restore {
     return cluster;
   }
 
+  private void refuseIfErasedMeanwhile() throws IOException {
+    List<Long> ids = erasures.erasuresMeanwhile().stream().map(AuditLine::id).toList();
+    if (!ids.isEmpty()) {
+      throw new IOException(
+          "the deletes %s were erased during the restore, so it has made no cluster. Run it again"
+              .formatted(ids));
+    }
+  }
+
   private ClusterSettings handOnAudit(ClusterSettings settings, long lastId) throws IOException {
     AuditLog.Page recent = settings.get(AuditLog.RECENT);
-    AuditLog.Page chained = recent.after(erasures.storeIn(draft, lastId));
+    List<AuditLine> standing = new ArrayList<>(recent.lines());
+    standing.removeAll(erasures.undoneInCopy());
+    AuditLog.Page chained = new AuditLog.Page(standing, erasures.storeIn(draft, lastId));
     ClusterSettings audited =
         chained.equals(recent) ? settings : settings.with(AuditLog.RECENT, chained);
     AuditLog.Gaps gaps = erasures.gaps();
