@@ -13,13 +13,13 @@ The fuzzer's 200 bytes are choices, and not a body. One byte picks a length or c
 | The 48 seeds of every build, with the check of a label's length taken out | 48 | A failure |
 | Random choices, in 1 GiB | 7,910, of which 4,980 were stored | No wrong answer and no crash. Slow reads, below |
 | Jazzer, guided by the simulator's own classes only | 4,317 | Nothing |
-| Jazzer, guided by all classes | Several hundred, at one or two a second | Nothing |
+| Jazzer, guided by all classes | 1,017, at two or three a second | Nothing |
 
 ## Wrong turns and limits
 
 - The first runs were out of heap 15 times. Those that were looked into were the simulated disks, which hold three copies of the log in the heap. Requests with over 6 MiB of rows are now only parsed, so the limits on a whole request are left to the system tests.
 - Jazzer instruments only the module under test unless `jazzer.instrument` says more. Its coverage was 479 edges without that, and 25,800 with it.
-- JUnit applies `@Timeout` to the whole run of a fuzzer, so its own timeouts must be off. Jazzer still reads the annotation, for each input.
+- JUnit applies `@Timeout` to the whole run of a fuzzer, so the test times each input itself.
 - The oracle is the parser's output, so a parser that misreads a value passes. `ParserFuzzTest` and the random tests of each parser cover that.
 
 ## Reads of thousands of replicas

@@ -1,9 +1,11 @@
 package io.skerry.sim.cluster;
 
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -15,11 +17,11 @@ final class WideWritesFuzzTest {
   }
 
   @MethodSource("seeds")
-  @Timeout(60)
   @FuzzTest(maxDuration = "10m")
   void whatIsAcceptedIsReadBack(byte[] choices) {
     if (choices != null) {
-      var _ = WideWrite.check(choices);
+      // A timeout by annotation would count the whole run.
+      var _ = assertTimeoutPreemptively(Duration.ofMinutes(2), () -> WideWrite.check(choices));
     }
   }
 }
