@@ -86,6 +86,11 @@ public final class ScanScope implements ScanGuard, AutoCloseable {
   }
 
   @Override
+  public void onRarePolls() {
+    guard.onRarePolls();
+  }
+
+  @Override
   public void beforeFetch() {
     guard.beforeFetch();
   }

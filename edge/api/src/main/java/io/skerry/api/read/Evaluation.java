@@ -37,6 +37,10 @@ final class Evaluation implements AutoCloseable {
   /** How many slices a range is cut into if it does not fit. Each selects its series anew. */
   private static final int SLICES = 16;
 
+  private static final String RARE_POLLS =
+      "an HA pair's samples are further apart than the declared interval, so each poll may count"
+          + " twice: declare the longest interval with 'skerry replica-label --interval'";
+
   /**
    * Valid until the evaluation is closed.
    *
@@ -78,6 +82,14 @@ final class Evaluation implements AutoCloseable {
 
   /** May be called again after a failure. */
   Answer run() throws IOException {
+    Answer answer = byAnyPlan();
+    if (request.progress().cost().metRarePolls()) {
+      answer.notes.warn(RARE_POLLS);
+    }
+    return answer;
+  }
+
+  private Answer byAnyPlan() throws IOException {
     try {
       return evaluate();
     } catch (QueryException failure) {

@@ -1,5 +1,6 @@
 package io.skerry.lsm.scan;
 
+import java.util.BitSet;
 import io.skerry.base.bytes.Slice;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
@@ -51,6 +52,10 @@ final class ChosenParts implements Parts {
   private final long minNanos;
   private final long maxNanos;
   private final ScanGuard guard;
+
+  /** The ranks of the replicas of which a sample has shown that has no neighbour in reach. */
+  private final BitSet rare = new BitSet();
+
   private long fromNanos;
   private boolean done;
 
@@ -77,6 +82,7 @@ final class ChosenParts implements Parts {
       long toNanos = readAhead();
       List<Points> held = copies.stream().map(copy -> copy.held).toList();
       into.addAll(choice.join(marks, held, fromNanos, toNanos));
+      reportRarePolls(held.subList(0, marks.size()), into);
       done = toNanos == maxNanos;
       if (!done) {
         fromNanos = toNanos + 1;
@@ -84,6 +90,25 @@ final class ChosenParts implements Parts {
       }
     }
     return into.size() > 0;
+  }
+
+  private void reportRarePolls(List<Points> held, Points shown) {
+    for (int rank = 1; rank < held.size(); rank++) {
+      Points copy = held.get(rank);
+      for (int at = 0; at < copy.size() && !rare.get(rank); at++) {
+        long nanos = copy.timestamps()[at];
+        if (!choice.isInReach(copy, at + 1, nanos)
+            && !choice.isInReach(copy, at - 1, nanos)
+            && !copy.isStaleMarker(at)
+            && Timelines.find(shown, nanos) >= 0
+            && Corrected.firstWith(held, nanos) == rank) {
+          rare.set(rank);
+        }
+      }
+    }
+    if (rare.cardinality() > 1) {
+      guard.onRarePolls();
+    }
   }
 
   /** Whether a part, which it has just given, has nothing but the first sender's samples. */

@@ -51,7 +51,7 @@ record Corrected(Points points, BitSet corrections) {
   }
 
   /** The rank of the first replica that has a time, or -1. */
-  private static int firstWith(List<Points> copies, long nanos) {
+  static int firstWith(List<Points> copies, long nanos) {
     for (int rank = 1; rank < copies.size(); rank++) {
       if (Timelines.find(copies.get(rank), nanos) >= 0) {
         return rank;

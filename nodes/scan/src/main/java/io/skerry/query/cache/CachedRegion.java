@@ -71,7 +71,7 @@ public final class CachedRegion implements Partial.Sink {
   }
 
   /** Called once the pipelines have yielded all they have. */
-  public void finish() {
-    outputs.forEach(output -> output.finish(joinsCopies, points));
+  public void finish(boolean mayBeKept) {
+    outputs.forEach(output -> output.finish(joinsCopies, points, mayBeKept));
   }
 }

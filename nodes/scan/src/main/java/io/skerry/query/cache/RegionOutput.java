@@ -88,7 +88,7 @@ final class RegionOutput {
   }
 
   /** Yields and caches all the steps, once the missing ones are filled in. */
-  void finish(boolean scansJoinedCopies, long pointsRead) {
+  void finish(boolean scansJoinedCopies, long pointsRead, boolean mayBeKept) {
     task.countSteps(question.times.count() - missed, missed);
     if (!tooLarge) {
       List<Partial> all = reused != null && isAllOf(reused) ? reused.partials : splice.drain();
@@ -100,9 +100,9 @@ final class RegionOutput {
       var entry =
           new Entry(region, question, version, joinsCopies, all, nowNanos, stepPoints, null);
       long saved = pointsRead + DAY_POINTS * question.days;
-      if (reused != null
+      if (mayBeKept && (reused != null
           || entry.heapBytes <= task.bytesPerPointMax * saved
-          || (askedLately && !all.isEmpty())) {
+          || (askedLately && !all.isEmpty()))) {
         task.add(entry, earlier != null);
       }
     }

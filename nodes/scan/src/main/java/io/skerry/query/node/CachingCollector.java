@@ -107,7 +107,8 @@ final class CachingCollector implements Collector {
 
   @Override
   public void endRegion(BegunRegion region) {
-    Objects.requireNonNull(region.result).finish(this::passOn);
+    // A cached result would come without its warning.
+    Objects.requireNonNull(region.result).finish(this::passOn, !whole.job().metRarePolls);
     whole.limitMemory();
   }
 

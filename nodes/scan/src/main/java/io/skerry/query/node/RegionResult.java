@@ -63,10 +63,10 @@ final class RegionResult {
   }
 
   /** Gives the last worker the whole region's result. */
-  synchronized void finish(Partial.Sink workers) {
+  synchronized void finish(Partial.Sink workers, boolean mayBeKept) {
     out = workers;
     Objects.requireNonNull(ended).drain(cached);
-    cached.finish();
+    cached.finish(mayBeKept);
     budget.close();
   }
 }

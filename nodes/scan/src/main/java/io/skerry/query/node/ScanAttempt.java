@@ -118,7 +118,8 @@ final class ScanAttempt {
         cached == null ? 0 : cached.hitSteps(),
         cached == null ? 0 : cached.missedSteps(),
         phases.queuedNanos(),
-        phases.nanosIn(Phase.STORE));
+        phases.nanosIn(Phase.STORE),
+        job.metRarePolls);
   }
 
   /** The longest that a worker has been waiting for one fetch from the store. */

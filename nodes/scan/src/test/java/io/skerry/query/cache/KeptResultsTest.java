@@ -79,7 +79,7 @@ class KeptResultsTest {
       region.accept(0, new Partial(Labels.of("grid", "g" + group), Partial.NO_NANOS, states));
     }
     region.onRead(points);
-    region.finish();
+    region.finish(true);
     return cached.hitSteps();
   }
 }

@@ -9,6 +9,7 @@ package io.skerry.query.protocol;
  * @param computedSteps those that it was asked for, and lacked
  * @param queuedNanos the wait behind other reads
  * @param storeNanos the wait for the object store
+ * @param metRarePolls see {@link io.skerry.series.ScanGuard#onRarePolls}
  */
 public record ReadCost(
     int regions,
@@ -16,11 +17,12 @@ public record ReadCost(
     long cachedSteps,
     long computedSteps,
     long queuedNanos,
-    long storeNanos) {
-  public static final ReadCost NONE = new ReadCost(0, 0, 0, 0, 0, 0);
+    long storeNanos,
+    boolean metRarePolls) {
+  public static final ReadCost NONE = new ReadCost(0, 0, 0, 0, 0, 0, false);
 
   public static ReadCost queued(long nanos) {
-    return new ReadCost(0, 0, 0, 0, nanos, 0);
+    return new ReadCost(0, 0, 0, 0, nanos, 0, false);
   }
 
   /** With one that ran at the same time, so that only the longer wait counts. */
@@ -41,6 +43,7 @@ public record ReadCost(
         cachedSteps + other.cachedSteps,
         computedSteps + other.computedSteps,
         allQueuedNanos,
-        allStoreNanos);
+        allStoreNanos,
+        metRarePolls || other.metRarePolls);
   }
 }
