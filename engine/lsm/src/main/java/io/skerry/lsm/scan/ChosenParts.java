@@ -1,9 +1,10 @@
 package io.skerry.lsm.scan;
 
-import java.util.BitSet;
 import io.skerry.base.bytes.Slice;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -119,6 +120,9 @@ final class ChosenParts implements Parts {
             .filter(held -> held.size() > 0)
             .findFirst()
             .orElse(part);
+    if (copies.getFirst().held.size() > 0 && isAnyCorrection(part)) {
+      return false;
+    }
     for (int at = 0, own = 0; at < part.size(); at++, own++) {
       while (own < first.size() && first.timestamps()[own] < part.timestamps()[at]) {
         own++;
@@ -130,6 +134,12 @@ final class ChosenParts implements Parts {
       }
     }
     return true;
+  }
+
+  private boolean isAnyCorrection(Points part) {
+    List<Points> held = copies.stream().map(copy -> copy.held).toList();
+    return Arrays.stream(part.timestamps(), 0, part.size())
+        .anyMatch(nanos -> Corrected.firstWith(held, nanos) >= 0);
   }
 
   /** Reads until some time can be judged, and returns the last such time. */

@@ -6,6 +6,7 @@ import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.Points;
 import io.skerry.series.Selection;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -51,7 +52,7 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
       } else if (onlyUnmarked) {
         continue;
       }
-      shown = Timelines.union(shown, fills(samples, earlier, fromNanos, toNanos));
+      shown = withFills(shown, samples, earlier, fromNanos, toNanos);
     }
     for (int rank = 1; rank < copies.size(); rank++) {
       if (samples.get(rank).size() < copies.get(rank).size()
@@ -77,28 +78,33 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
     return shown;
   }
 
-  /** The samples of the copy after the earlier ones that lie in their gaps. */
-  private Points fills(List<Points> all, List<Points> earlier, long fromNanos, long toNanos) {
+  /**
+   * Adds the samples of the copy after the earlier ones that lie in their gaps. A reader of
+   * counters gets a correction of one only as it would get that sample.
+   */
+  private Points withFills(
+      Points shown, List<Points> all, List<Points> earlier, long fromNanos, long toNanos) {
     Points copy = all.get(earlier.size());
-    Points judged = copy;
+    var judged = new Corrected(copy, new BitSet());
     List<Skew> skews = new ArrayList<>();
     if (use.isOfCounters()) {
       List<Points> senders = new ArrayList<>(all);
       senders.set(0, earlier.getFirst());
-      judged = Corrected.of(senders, earlier.size()).points();
+      judged = Corrected.of(senders, earlier.size());
       for (int rank = 0; rank < earlier.size(); rank++) {
-        skews.add(new Skew(this, judged, Corrected.of(senders, rank)));
+        skews.add(new Skew(this, judged.points(), Corrected.of(senders, rank)));
       }
     }
+    Points values = judged.points();
     Points fills = new Points();
+    Points corrections = new Points();
     int[] next = new int[earlier.size()];
-    int own = Timelines.firstFrom(judged, fromNanos);
+    int own = Timelines.firstFrom(values, fromNanos);
     for (int at = Timelines.firstFrom(copy, fromNanos); isUpTo(copy, at, toNanos); at++) {
       long nanos = copy.timestamps()[at];
-      boolean shows = !Voids.isAt(copy, at);
-      while (own < judged.size() && judged.timestamps()[own] < nanos) {
-        own++;
-      }
+      boolean hasValue = isUpTo(values, own, nanos);
+      boolean isCorrected = hasValue && judged.corrections().get(own);
+      boolean shows = isCorrected || !Voids.isAt(copy, at);
       int value = own;
       for (int rank = 0; shows && rank < next.length; rank++) {
         Points other = earlier.get(rank);
@@ -113,21 +119,32 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
           // A correction may be of a third copy's sample, which then tells the interval.
           interval = Math.min(interval, quickest(all.subList(1, all.size()), nanos));
         }
-        shows = fillsGap(copy, at, other, next[rank], interval, rank == 0);
+        boolean isInGap = fillsGap(copy, at, other, next[rank], interval, rank == 0);
+        shows = isInGap || isCorrected;
         if (shows && !skews.isEmpty()) {
           Skew skew = skews.get(rank);
-          int peak = rank == 0 ? -1 : peakFor(skew, judged, own, other, next[rank], interval);
+          int peak =
+              rank > 0 && isInGap ? peakFor(skew, values, own, other, next[rank], interval) : -1;
           value = peak < 0 ? value : peak;
           List<Points> between = earlier.subList(1, rank == 0 ? next.length : 1);
           shows = peak >= 0 || !skew.fakesReset(own, edge -> !isAnyBetween(between, edge, nanos));
         }
       }
-      if (shows) {
-        fills.addFrom(judged, value);
-        fills.timestamps()[fills.size() - 1] = nanos;
+      if (isCorrected && !shows) {
+        corrections.add(nanos, Points.FLOAT, ReplicaMarks.VOID_BITS);
+      } else if (shows && (!isCorrected || value != own)) {
+        Points into = isCorrected ? corrections : fills;
+        into.addFrom(values, value);
+        into.timestamps()[into.size() - 1] = nanos;
       }
+      own += hasValue ? 1 : 0;
     }
-    return fills;
+    Points filled = Timelines.union(shown, fills);
+    if (corrections.size() == 0) {
+      return filled;
+    }
+    Points both = Timelines.union(corrections, filled);
+    return Timelines.only(both, at -> !Voids.isAt(both, at));
   }
 
   private static boolean isAnyBetween(List<Points> copies, long oneNanos, long otherNanos) {

@@ -209,6 +209,18 @@ class ReplicaChoiceTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-90, -40, 40, 90})
+  void aCorrectionOfASkewedSampleFakesNoReset(int skew) {
+    Points a = points(every(15, 0, 900).filter(at -> at < 300 || at > 400), at -> 1000 + at);
+    Points b = points(every(15, 5, 900), at -> 1000 + at - skew);
+    for (int corrected = 305; corrected < 400; corrected += 15) {
+      Points unmarked = points(IntStream.of(corrected), at -> 1001 + at - skew);
+      Points joined = join(Use.COUNTERS, unmarked, a, b);
+      assertThat(IntStream.range(0, joined.size()).mapToDouble(joined::number)).isSorted();
+    }
+  }
+
   private static Points counterWithVoid(IntStream seconds, int skew, int corrected) {
     Points points = points(seconds, at -> 1000 + at - skew);
     int at = Timelines.find(points, corrected * SECOND);
