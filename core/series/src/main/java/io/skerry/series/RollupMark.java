@@ -55,7 +55,14 @@ public record RollupMark(long resolutionMillis, Readers readers, Column column) 
      */
     HIDES(8),
     /** Likewise, from format level 5, how much later a stale marker ends the pair's series. */
-    ENDS(9);
+    ENDS(9),
+    /** Likewise, from format level 7, how much later the pair has a sample that must show. */
+    SHOWS(10),
+    /**
+     * At the time of one of those: the bits of a value that its sample shows in place of its own,
+     * as one beside a counter's restart may.
+     */
+    SHOWN_AS(11);
 
     private static final Column[] BY_CODE = values();
     private final byte code;
@@ -66,7 +73,11 @@ public record RollupMark(long resolutionMillis, Readers readers, Column column) 
 
     /** Whether its points stand for their bucket's, and not for later ones. */
     public boolean isOfBucket() {
-      return this != HIDES && this != ENDS;
+      return this != HIDES && this != ENDS && !isOfShown();
+    }
+
+    public boolean isOfShown() {
+      return this == SHOWS || this == SHOWN_AS;
     }
   }
 

@@ -147,7 +147,11 @@ public final class RollingUp {
     return new Making(
         range,
         sources,
-        new RollupFiles(read(sources, minNanos, maxNanos), range, plan.pairInterval().toNanos()));
+        new RollupFiles(
+            read(sources, minNanos, maxNanos),
+            range,
+            plan.pairInterval().toNanos(),
+            plan.notesShown()));
   }
 
   /** They leave expired points to the planner, which minds their {@linkplain ExpiryOrder order}. */

@@ -15,6 +15,7 @@ import java.util.List;
  * @param coarsestMillis its buckets cut none in the files or under the cutoffs
  * @param months a rewrite keeps to one, so a bucket that ends at the next one's start is stored in
  *     two pieces
+ * @param notesShown whether it may store {@link io.skerry.series.RollupMark.Column#SHOWS}
  */
 public record RollupPlan(
     List<FileInfo> files,
@@ -23,7 +24,8 @@ public record RollupPlan(
     List<Span> times,
     long coarsestMillis,
     Duration pairInterval,
-    Months months) {
+    Months months,
+    boolean notesShown) {
   /** What one rewrite takes, if this is the first time that is due. */
   RollupRange rangeFrom(long firstNanos) {
     Span window = months.windowOf(firstNanos);

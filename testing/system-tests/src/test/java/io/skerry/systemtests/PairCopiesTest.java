@@ -154,12 +154,19 @@ class PairCopiesTest {
       write("weekly", "b", 604_800 * week + 172_800, week);
     }
     assertThat(export("weekly_v").get("")).hasSize(6);
+    String panel =
+        "/api/v1/query_range?query=sum(sum_over_time(weekly_v%%5B4w%%5D))&start=%d&end=%d&step=1d"
+            .formatted(START_SECONDS, START_SECONDS + 3 * 604_800);
+    for (int refresh = 0; refresh < 3; refresh++) {
+      assertThat(cluster.client().get(panel).path("warnings").toString()).contains("count twice");
+    }
     assertThatIOException()
         .isThrownBy(() -> skerry("replica-label", "--interval=400d"))
         .withMessageContaining("of up to a year");
     assertThat(skerry("replica-label", "--interval=1m")).contains("1h");
     assertThat(skerry("replica-label", "--interval=7d")).contains("1w");
     assertThat(export("weekly_v").get("")).containsExactly(0, 1, 2);
+    assertThat(cluster.client().get(panel).path("warnings").toString()).doesNotContain("twice");
   }
 
   @ParameterizedTest

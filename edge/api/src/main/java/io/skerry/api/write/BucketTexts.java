@@ -3,6 +3,7 @@ package io.skerry.api.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.format.Feature;
 import io.skerry.ingest.json.BucketRows;
 import io.skerry.rows.Values;
 import io.skerry.runtime.http.HttpException;
@@ -24,13 +25,15 @@ import java.util.concurrent.TimeUnit;
  *
  * @param mayFlatten whether a bucket's last point may stand for it, where writes and deletes would
  *     not expect such a bucket
+ * @param level the cluster's format level
  */
-public record BucketTexts(RolledUpTimes rolledUp, boolean mayFlatten) implements BucketRows {
+public record BucketTexts(RolledUpTimes rolledUp, boolean mayFlatten, int level)
+    implements BucketRows {
   /** An import there takes buckets, and points at rolled-up times. */
   public static final String PATH = "/api/v1/import/restore";
 
   /** For a request to that path, which must name a hold that is in force. */
-  static BucketTexts of(HttpExchange exchange, ClusterExpiry expiry) {
+  static BucketTexts of(HttpExchange exchange, ClusterExpiry expiry, int level) {
     String hold = exchange.parameter("hold");
     if (expiry.holds().ids().stream().noneMatch(id -> id.toString().equals(hold))) {
       throw new HttpException(
@@ -38,7 +41,7 @@ public record BucketTexts(RolledUpTimes rolledUp, boolean mayFlatten) implements
           "rolled-up times take writes only while a restore or an import holds rollups off, and"
               + " this one's hold has ended or never began. The command must be of 0.9.0 or later");
     }
-    return new BucketTexts(expiry.rolledUp(), "last".equals(exchange.parameter("rollups")));
+    return new BucketTexts(expiry.rolledUp(), "last".equals(exchange.parameter("rollups")), level);
   }
 
   private static boolean isResolution(long millis) {
@@ -52,6 +55,9 @@ public record BucketTexts(RolledUpTimes rolledUp, boolean mayFlatten) implements
     Bucket bucket = RollupTexts.bucketOf(text, nanos);
     RollupTexts.Note note = bucket == null ? RollupTexts.noteOf(text) : null;
     if (note != null && isResolution(note.mark().resolutionMillis())) {
+      if (note.mark().column().isOfShown() && !Feature.SHOWN_SAMPLES_NOTED.isOnAt(level)) {
+        throw new Refusal(Feature.SHOWN_SAMPLES_NOTED.refusal("a rollup of this HA pair"));
+      }
       Slice marked = Slice.of(note.mark().after(series));
       return List.of(new Row(marked, nanos, encode(Points.INTEGER, note.laterNanos())));
     } else if (bucket == null || !isPossible(bucket)) {

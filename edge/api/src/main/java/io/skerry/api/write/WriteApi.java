@@ -256,7 +256,7 @@ public final class WriteApi {
               parameters.isGzip(),
               parameters.precision(Precision.NANOSECONDS),
               parameters.labels(),
-              BucketTexts.of(exchange, expiry));
+              BucketTexts.of(exchange, expiry, formats.level()));
         };
     write(exchange, decoder, Style.PLAIN);
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.format.Feature;
 import io.skerry.ingest.json.BucketRows;
 import io.skerry.series.RollupMark;
 import io.skerry.series.retention.RolledUpTimes;
@@ -29,6 +30,11 @@ class BucketTextsTest {
     Slice key = rowsOf("HIDES 1000 OF_COUNTERS 5").getFirst().key();
     assertThat(RollupMark.of(key.array(), key.offset(), key.length()))
         .isEqualTo(new RollupMark(1000, RollupMark.Readers.OF_COUNTERS, RollupMark.Column.HIDES));
+  }
+
+  @Test
+  void aNoteThatThePreviousReleaseCannotReadWaitsForTheFinalize() {
+    assertThatThrownBy(() -> rowsOf("SHOWS 1000 OF_COUNTERS 5")).hasMessageContaining("finalize");
   }
 
   @ParameterizedTest
@@ -60,7 +66,10 @@ class BucketTextsTest {
   }
 
   private static List<BucketRows.Row> rowsOf(String text, boolean mayFlatten) throws Exception {
-    return new BucketTexts(new RolledUpTimes(ClusterSettings.NONE), mayFlatten)
+    return new BucketTexts(
+            new RolledUpTimes(ClusterSettings.NONE),
+            mayFlatten,
+            Feature.SHOWN_SAMPLES_NOTED.level() - 1)
         .of("m", Slice.EMPTY, 9, Slice.of(text.getBytes(UTF_8)));
   }
 }

@@ -33,6 +33,7 @@ public final class RollupFiles {
   private final StoredSeries series;
   private final RollupRange range;
   private final long pairReachNanos;
+  private final boolean notesShown;
 
   private final BitSet sources = new BitSet();
 
@@ -45,8 +46,9 @@ public final class RollupFiles {
   /** The series at hand: for most readers, and then for those of counters if they may differ. */
   private List<SeriesRollup> unfinished = List.of();
 
-  public RollupFiles(StoredSeries series, RollupRange range, long pairReachNanos) {
-
+  public RollupFiles(
+      StoredSeries series, RollupRange range, long pairReachNanos, boolean notesShown) {
+    this.notesShown = notesShown;
     this.series = series;
     this.range = range;
     this.pairReachNanos = pairReachNanos;
@@ -84,7 +86,7 @@ public final class RollupFiles {
     unfinished =
         Stream.of(Selection.Use.INSTANTS, Selection.Use.COUNTERS)
             .limit(series.dependsOnUse() ? 2 : 1)
-            .map(use -> new SeriesRollup(series, range, use, pairReachNanos))
+            .map(use -> new SeriesRollup(series, range, use, pairReachNanos, notesShown))
             .toList();
   }
 

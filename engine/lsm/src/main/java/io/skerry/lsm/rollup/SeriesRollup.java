@@ -10,6 +10,9 @@ import io.skerry.series.retention.RollupRange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.OptionalDouble;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 
@@ -41,8 +44,18 @@ final class SeriesRollup {
   /** Those of them that are stale markers, and not rolled up. */
   private final LongStream.Builder markersNext = LongStream.builder();
 
-  SeriesRollup(StoredSeries series, RollupRange range, Selection.Use use, long pairReachNanos) {
+  /** The other raw ones. */
+  private final Points samplesNext = new Points();
 
+  private final boolean notesShown;
+
+  SeriesRollup(
+      StoredSeries series,
+      RollupRange range,
+      Selection.Use use,
+      long pairReachNanos,
+      boolean notesShown) {
+    this.notesShown = notesShown;
     this.series = series;
     this.range = range;
     dueNanos = range.dueNanos(series.key());
@@ -84,7 +97,8 @@ final class SeriesRollup {
   }
 
   /** Stores how the points after the end show otherwise for those before it. */
-  private void keepDifferences(long[] wouldShow) {
+  private void keepDifferences(Points alone) {
+    long[] wouldShow = Arrays.copyOf(alone.timestamps(), alone.size());
     long resolution = resolutionAt(endNanos - 1);
     long[] hidden = LongStream.of(wouldShow).filter(nanos -> !shownNext.contains(nanos)).toArray();
     columns.addLater(resolution, RollupMark.Column.HIDES, endNanos, hidden);
@@ -92,6 +106,31 @@ final class SeriesRollup {
     long[] ends =
         markersNext.build().filter(nanos -> Arrays.binarySearch(wouldShow, nanos) < 0).toArray();
     columns.addLater(resolution, RollupMark.Column.ENDS, endNanos, ends);
+
+    if (notesShown) {
+      columns.addShown(resolution, endNanos, missingFrom(alone));
+    }
+  }
+
+  /** The times of the next samples that would not show as they do, and any borrowed values. */
+  private SortedMap<Long, OptionalDouble> missingFrom(Points alone) {
+    SortedMap<Long, OptionalDouble> missing = new TreeMap<>();
+    for (int at = 0; at < samplesNext.size(); at++) {
+      long nanos = samplesNext.timestamps()[at];
+      long bits = samplesNext.values()[at];
+      int found = Arrays.binarySearch(alone.timestamps(), 0, alone.size(), nanos);
+      if (found >= 0 ? alone.values()[found] != bits : ~found < NEIGHBOURS_MAX) {
+        Points own = series.sampleAt(nanos);
+        if (own.size() > 0) {
+          missing.put(
+              nanos,
+              own.values()[0] == bits
+                  ? OptionalDouble.empty()
+                  : OptionalDouble.of(samplesNext.number(at)));
+        }
+      }
+    }
+    return missing;
   }
 
   private void addPart(Points points, List<Bucket> buckets) {
@@ -142,6 +181,8 @@ final class SeriesRollup {
       shownNext.add(piece.lastNanos());
       if (ownMillis == 0 && piece.isStaleMarker()) {
         markersNext.add(piece.lastNanos());
+      } else if (ownMillis == 0 && piece.lastKind() != Points.STRING) {
+        samplesNext.add(piece.lastNanos(), piece.lastKind(), piece.lastBits());
       }
     }
   }

@@ -188,7 +188,9 @@ final class JoiningCursor implements SeriesCursor {
         return points.size() > 0;
       }
     }
-    return load(copies, times -> join.joined(raw, times, onlyUnmarked));
+    return copies.rollups().isEmpty() || onlyUnmarked || givesNotes()
+        ? load(copies, times -> join.joined(raw, times, onlyUnmarked))
+        : load(copies, times -> join.joinedAsNoted(copies, raw, times));
   }
 
   private boolean begin(Parts ofSeries) {

@@ -76,7 +76,7 @@ final class RolledUpParts implements Parts {
               .filter(nanos -> asked.minNanos() <= nanos && nanos <= asked.maxNanos())
               .distinct()
               .toArray();
-      raw = new PointWalk(new EndedParts(rawParts.apply(asked), endNanos));
+      raw = new PointWalk(NotedParts.ended(rawParts.apply(asked), endNanos));
       pieces = stored.pieces(asked.minNanos(), asked.maxNanos());
       pieces = showsPoints ? new LastOfBuckets(pieces) : pieces;
       ahead = pieces.next();

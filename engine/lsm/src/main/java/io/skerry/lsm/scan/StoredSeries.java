@@ -10,7 +10,6 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Rollup;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
@@ -111,8 +110,8 @@ public final class StoredSeries {
         : OptionalLong.empty();
   }
 
-  /** The first few times in a range that a read would show, if it had nothing from before. */
-  public long[] firstShownAlone(Selection asked, int count) {
+  /** The first few points in a range that a read would show, if it had nothing from before. */
+  public Points firstShownAlone(Selection asked, int count) {
     NavigableMap<Slice, List<Stretch>> later = copies().bySender();
     later.replaceAll((_, copy) -> Stretch.within(copy, asked.minNanos(), Long.MAX_VALUE));
     Parts parts = join.joined(later, asked);
@@ -120,7 +119,12 @@ public final class StoredSeries {
     for (Points part = new Points(); shown.size() < count && parts.next(part); ) {
       shown.addAll(part);
     }
-    return Arrays.copyOf(shown.timestamps(), Math.min(count, shown.size()));
+    return Timelines.only(shown, at -> at < count);
+  }
+
+  /** See {@link CopyJoin#sampleAt}. */
+  public Points sampleAt(long nanos) {
+    return join.sampleAt(copies().bySender(), nanos);
   }
 
   /** Gives what a read would show, part by part. It lasts until the next series. */
@@ -134,7 +138,7 @@ public final class StoredSeries {
     RolledUpParts parts =
         join.withRollups(
             copies().rollups(),
-            times -> join.joined(raw, times),
+            times -> join.joinedAsNoted(copies(), raw, times),
             asked,
             EnumSet.allOf(RollupMark.Column.class));
     Points points = new Points();

@@ -100,9 +100,10 @@ final class RegionOutput {
       var entry =
           new Entry(region, question, version, joinsCopies, all, nowNanos, stepPoints, null);
       long saved = pointsRead + DAY_POINTS * question.days;
-      if (mayBeKept && (reused != null
-          || entry.heapBytes <= task.bytesPerPointMax * saved
-          || (askedLately && !all.isEmpty()))) {
+      if (mayBeKept
+          && (reused != null
+              || entry.heapBytes <= task.bytesPerPointMax * saved
+              || (askedLately && !all.isEmpty()))) {
         task.add(entry, earlier != null);
       }
     }

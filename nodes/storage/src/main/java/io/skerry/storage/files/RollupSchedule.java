@@ -1,5 +1,6 @@
 package io.skerry.storage.files;
 
+import io.skerry.base.format.Feature;
 import io.skerry.control.SettingsLease;
 import io.skerry.lsm.Erasures;
 import io.skerry.lsm.FileInfo.Span;
@@ -103,7 +104,8 @@ final class RollupSchedule {
                 .toList(),
             removals.coarsestMillis(),
             removals.pairInterval(),
-            Months.of(services.settings().lsm().day())));
+            Months.of(services.settings().lsm().day()),
+            services.context().formats().has(Feature.SHOWN_SAMPLES_NOTED)));
   }
 
   /** Whether a step that was planned may run. A hold that has begun since changes the answer. */

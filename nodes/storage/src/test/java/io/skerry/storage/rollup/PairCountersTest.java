@@ -44,6 +44,7 @@ final class PairCountersTest {
     }
     region.flush();
     assertThat(at(function + "(kwh[50s:1s])", 55)).isCloseTo(right, within(1e-9));
+    assertThat(at(function + "((kwh * 8)[50s:1s])", 55)).isCloseTo(8 * right, within(1e-9));
     // Any other reader may have a gauge, and gets the sample.
     assertThat(at("min_over_time(kwh[2s:1s])", 30)).isEqualTo(1e6 + 25);
   }
@@ -83,6 +84,31 @@ final class PairCountersTest {
     assertThat(flattened).containsOnlyKeys("", "a", "b");
     assertThat(flattened.get("b").values()[0]).isEqualTo(ReplicaMarks.VOID_BITS);
     assertThat(flattened.get("b").number(1)).isEqualTo(1);
+  }
+
+  /** The correction is above the next reading, and only earlier samples show that clocks agree. */
+  @Test
+  void aRollupHidesNoSampleBehindACorrectionThatFollowsItAndADeleteStillTakesThatSample()
+      throws IOException {
+    for (int minute = 40; minute < 80; minute++) {
+      if (minute != 62) {
+        region.write("kwh", "m", "a", START + 60L * minute * SECOND, 10.0 * minute);
+      }
+      region.write("kwh", "m", "b", START + 60L * minute * SECOND, 10.0 * minute);
+    }
+    region.flush();
+    region.write("kwh", "m", "", START + 61 * 60 * SECOND, 625.0);
+    region.flush();
+    String query = "resets(kwh[30m])";
+    assertThat(at(query, 90 * 60)).isEqualTo(1);
+
+    var hourly = List.of(new RollupPeriods.Kept(HOUR, Policy.FOREVER));
+    region.rollUp(
+        Policy.KEEP_ALL.withPeriod(HOUR, RollupPeriods.after(HOUR, hourly)),
+        START + 2 * HOUR + SECOND);
+    assertThat(at(query, 90 * 60)).isEqualTo(1);
+    region.delete("m", START + 62 * 60 * SECOND, START + 62 * 60 * SECOND, false);
+    assertThat(at(query, 90 * 60)).isZero();
   }
 
   /** By replica, or by the name of a column of notes. */

@@ -176,7 +176,8 @@ final class RolledUpRegion {
                 List.of(new FileInfo.Span(Long.MIN_VALUE, Long.MAX_VALUE)),
                 coarsestMillis,
                 ReplicaMarks.DEFAULT_INTERVAL,
-                Months.of(Duration.ofDays(1))));
+                Months.of(Duration.ofDays(1)),
+                true));
     while (!work.isDone()) {
       work.writeNext(name());
     }

@@ -1,32 +1,20 @@
 package io.skerry.sim.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.skerry.api.read.ExactLines;
-import io.skerry.api.write.BucketTexts;
 import io.skerry.base.RevisionMarks;
-import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.control.admin.AdminRequest.HoldRollups;
 import io.skerry.control.admin.AdminRequest.HoldRollups.Step;
-import io.skerry.ingest.WriteParser;
-import io.skerry.ingest.request.Parsed;
-import io.skerry.ingest.request.Precision;
-import io.skerry.ingest.request.RequestLabels;
 import io.skerry.promql.plan.PushDown;
 import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.QueryTimes;
-import io.skerry.query.protocol.ReadTask;
-import io.skerry.query.protocol.SeriesStreamReader;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Schema;
 import io.skerry.series.Matcher;
-import io.skerry.series.Points;
-import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.RolledUpTimes;
 import io.skerry.series.retention.RollupHolds;
@@ -102,11 +90,11 @@ final class CopiedRollupsModelTest {
     boolean hasBuckets = seed % 3 != 2;
     keepRollups(original, 100, hasBuckets ? 1_000 : LONG_GRACE);
     if (hasBuckets) {
-      awaitRollups(original);
+      Exports.awaitRollups(original, DUE);
       delete(original);
       disturb(original);
     }
-    List<String> lines = export(original);
+    List<String> lines = Exports.of(original, Long.MAX_VALUE);
     assertThat(lines.stream().anyMatch(line -> line.contains("buckets"))).isEqualTo(hasBuckets);
 
     PairedCluster copy = start(seed + 1_000, "meter");
@@ -114,7 +102,8 @@ final class CopiedRollupsModelTest {
     copy.change(new HoldRollups(seed, Step.BEGIN_IMPORT));
     Collections.shuffle(lines, random);
     for (int request = 0; request < 4; request++) {
-      send(copy, lines.subList(request * lines.size() / 4, (request + 1) * lines.size() / 4));
+      Exports.send(
+          copy, lines.subList(request * lines.size() / 4, (request + 1) * lines.size() / 4));
       keepRollups(copy, 101 + request, 1_000);
       disturb(copy);
       copy.world.runFor(Duration.ofSeconds(90));
@@ -123,8 +112,8 @@ final class CopiedRollupsModelTest {
 
     copy.change(new HoldRollups(seed, Step.END));
     keepRollups(original, 100, 1_000);
-    awaitRollups(original);
-    awaitRollups(copy);
+    Exports.awaitRollups(original, DUE);
+    Exports.awaitRollups(copy, DUE);
     delete(original, copy);
     disturb(copy);
     compare(original, copy);
@@ -141,9 +130,9 @@ final class CopiedRollupsModelTest {
       test.world.runFor(RollupHolds.TERM.multipliedBy(2).dividedBy(3));
       test.change(new HoldRollups(7, Step.RENEW));
     }
-    assertThat(hasDuePoints(test)).isTrue();
+    assertThat(Exports.hasRawPoints(test, DUE)).isTrue();
     test.world.runFor(RollupHolds.TERM);
-    awaitRollups(test);
+    Exports.awaitRollups(test, DUE);
     test.change(new HoldRollups(7, Step.RENEW));
     assertThat(settingsOf(test).get(RollupHolds.SETTING).ids()).isEmpty();
   }
@@ -241,49 +230,6 @@ final class CopiedRollupsModelTest {
     }
   }
 
-  private static void awaitRollups(PairedCluster test) {
-    for (int waits = 0; hasDuePoints(test); waits++) {
-      assertThat(waits).as("waits for rollups").isLessThan(60);
-      test.world.runFor(Duration.ofSeconds(10));
-    }
-  }
-
-  private static boolean hasDuePoints(PairedCluster test) {
-    return export(test, DUE * 1_000_000).stream().anyMatch(line -> !line.contains("buckets"));
-  }
-
-  private static List<String> export(PairedCluster test) {
-    return export(test, Long.MAX_VALUE);
-  }
-
-  private static List<String> export(PairedCluster test, long maxNanos) {
-    Selection all = Selection.of(Matcher.COPIES_AS_STORED).between(Long.MIN_VALUE, maxNanos);
-    var task = new ReadTask.StreamPoints(List.of(ReadTask.Filter.of(all)), true, false, true, true);
-    var lines = new Lines();
-    var reader = new SeriesStreamReader(lines);
-    for (Slice chunk : test.read(task, false)) {
-      for (var in = new ByteReader(chunk); in.hasRemaining(); ) {
-        reader.readEntry(in);
-      }
-    }
-    return new ArrayList<>(new String(lines.text.take(), UTF_8).lines().toList());
-  }
-
-  private static void send(PairedCluster test, List<String> lines) throws IOException {
-    var buckets = new BucketTexts(new RolledUpTimes(settingsOf(test)), false);
-    test.write(
-        partitioner -> {
-          var parser = new WriteParser(partitioner);
-          parser.setReplicaLabel("replica");
-
-          Slice body = Slice.of(String.join("\n", lines).getBytes(UTF_8));
-          Parsed parsed =
-              parser.jsonLines(body, false, Precision.MILLISECONDS, RequestLabels.NONE, buckets);
-          assertThat(parsed.causes()).isEmpty();
-          return parsed.rows();
-        });
-  }
-
   private void compare(PairedCluster original, PairedCluster copy) {
     for (String query : QUERIES) {
       Map<String, Double> expected = ask(original, query, HOUR, false);
@@ -316,43 +262,5 @@ final class CopiedRollupsModelTest {
       }
     }
     return values;
-  }
-
-  /** Writes a stream with its timestamps first as an exact export's lines. */
-  private static final class Lines implements SeriesStreamReader.Listener {
-    final ExactLines text = new ExactLines(false, "replica");
-    private final SeriesKey key = new SeriesKey();
-    private final List<Long> times = new ArrayList<>();
-    private final Points points = new Points();
-
-    @Override
-    public void begin(SeriesKey series) {
-      byte[] bytes = new Slice(series.bytes(), series.offset(), series.length()).toArray();
-      key.set(series.metric(), bytes, 0, bytes.length);
-      times.clear();
-      points.clear();
-    }
-
-    @Override
-    public void timestamps(long[] nanos, int count, boolean repeated) {
-      LongStream.of(nanos).limit(count).forEach(times::add);
-    }
-
-    @Override
-    public void numbers(byte kind, long[] bits, int count) {
-      for (int at = 0; at < count; at++) {
-        points.add(times.get(points.size()), kind, bits[at]);
-      }
-    }
-
-    @Override
-    public void text(Slice utf8) {
-      points.addString(times.get(points.size()), new String(utf8.toArray(), UTF_8));
-    }
-
-    @Override
-    public void end() {
-      text.add(key, points);
-    }
   }
 }
