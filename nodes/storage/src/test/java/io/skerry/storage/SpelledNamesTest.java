@@ -87,7 +87,7 @@ class SpelledNamesTest {
   }
 
   @Test
-  void cachedResultsHearThatTheFirstSpellingsExpiryRenamesBufferedPoints() {
+  void theFirstSpellingsExpiryRenamesNoBufferedPoint() {
     rig = new Rig(1, 1, StorageSettings.defaults());
     long nowMillis = 1_800_000_000_000L;
     long day = Duration.ofDays(1).toMillis();
@@ -104,9 +104,12 @@ class SpelledNamesTest {
               .advance(day, nowMillis + day);
       ClusterSettings settings = ClusterSettings.NONE.with(Retention.SETTING, expired);
       rig.host("s1").post(() -> rig.node("s1").services().removals().update(settings));
-      rig.await("the file to go", () -> rig.manifest(0).files().isEmpty());
+      rig.await(
+          "the file to go",
+          () -> rig.manifest(0).files().stream().allMatch(file -> file.minNanos() == lateNanos));
       rig.runMillis(100);
-      assertThat(points("s1")).containsOnlyKeys("grid_power_max at a");
+      assertThat(points("s1")).containsOnlyKeys("grid_power_max::grid at a");
+      // A series that began during the rewrite would have been renamed.
       try (SeriesSnapshot after = rig.pin("s1", 0, false).orElseThrow()) {
         ChangedTimes stale = after.version().differenceFrom(before.version(), false).orElseThrow();
         assertThat(stale.maxNanos(stale.size() - 1)).isGreaterThanOrEqualTo(lateNanos);

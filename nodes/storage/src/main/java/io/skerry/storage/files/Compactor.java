@@ -21,6 +21,7 @@ import io.skerry.lsm.scan.DeleteReach;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.series.retention.Deletion;
+import io.skerry.storage.data.RegionData;
 import io.skerry.storage.manifest.DeletePurge;
 import io.skerry.storage.manifest.FileSet;
 import io.skerry.storage.manifest.Purge;
@@ -87,6 +88,9 @@ public final class Compactor {
     private long voidsTriedThrough;
 
     private int failuresForVoids;
+
+    /** The entry whose flush an expiry waits for, or -1. */
+    private long namesThrough = -1;
   }
 
   private final Services services;
@@ -522,6 +526,10 @@ public final class Compactor {
     if (names.isEmpty()) {
       next.run();
       return;
+    } else if (awaitsNames(region)) {
+      region.cancelRewrite();
+      freeSlot(region);
+      return;
     }
     confirm(
         region,
@@ -534,6 +542,23 @@ public final class Compactor {
               names);
           next.run();
         });
+  }
+
+  /**
+   * Until its flush, a buffered second spelling is kept apart only by the first one's points. That
+   * flush offers the region again.
+   */
+  private static boolean awaitsNames(Checkpointer region) {
+    Turns turns = region.rewriteTurns();
+    RegionData data = region.data();
+    if (turns.namesThrough < 0
+        && data.buffers().all().stream().anyMatch(each -> each.snapshot().hasNamesInDoubt())) {
+      turns.namesThrough = region.flushSoon();
+    }
+    if (data.checkpoint().sequence() >= turns.namesThrough) {
+      turns.namesThrough = -1;
+    }
+    return turns.namesThrough >= 0;
   }
 
   /** Goes on with a rewrite if it is still right once the node has read the stored settings. */
