@@ -1,0 +1,11 @@
+# A rollup changed a corrected pair's increase
+
+**Found by** an independent test of rollups. 1,656 became 400.
+
+**Cause.** `Skew` needed the sample before a correction, which had gone into a bucket. Buckets noted only the samples that must not show.
+
+**Fix.** A replica is no longer judged against its own correction. From format level 7, buckets also [note the samples that must show](../corrections-and-skew.md#what-a-rollup-takes-away), which mends the cases with no correction. An import of such notes waits for the finalize.
+
+**Cost.** A point or two for each such sample. What was rolled up before the finalize has no notes.
+
+**Tests.** `PairCountersTest.aRollupHidesNoSampleBehindACorrectionThatFollowsItAndADeleteStillTakesThatSample` and `LastingAnswersTest`.
