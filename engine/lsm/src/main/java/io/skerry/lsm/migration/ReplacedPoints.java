@@ -62,7 +62,7 @@ public final class ReplacedPoints {
   private void search(SeriesKey series, Copies copies) {
     List<Walk> all = new ArrayList<>();
     copies
-        .stored()
+        .storedWithLateSamples()
         .forEach(
             (mark, stretches) -> {
               if (!ReplicaMarks.isClaim(mark)) {

@@ -58,10 +58,12 @@ public final class WriteContests {
   }
 
   /**
-   * The same pieces, with voids in place of the losers, as their {@link ContestSettlement} stores
-   * them. A sample that came late to a correction is one, as it would be had it come in time.
+   * The same pieces, with voids in place of the losers.
+   *
+   * @param withLate whether a sample that came late to a correction is one, as it would be had it
+   *     come in time. The {@link ContestSettlement} stores it so
    */
-  public static List<Piece> decided(List<Piece> pieces, ScanGuard guard) {
+  public static List<Piece> decided(List<Piece> pieces, boolean withLate, ScanGuard guard) {
     if (!areMixed(pieces)) {
       return pieces;
     }
@@ -75,7 +77,7 @@ public final class WriteContests {
                     piece.scan(),
                     piece.handle(),
                     piece.mark(),
-                    contests.surviving(piece, true)))
+                    contests.surviving(piece, withLate)))
         .toList();
   }
 

@@ -112,7 +112,15 @@ public final class Copies {
 
   /** What is stored under each mark, in the order of rank. The empty one is always there. */
   public NavigableMap<Slice, List<Stretch>> stored() {
-    return byMark(WriteContests.decided(pieces, guard));
+    return byMark(WriteContests.decided(pieces, true, guard));
+  }
+
+  /** The same for a delete, which must tell the samples that came late from those replaced. */
+  public NavigableMap<Slice, List<Stretch>> storedWithLateSamples() {
+    // An imported void may lie over a correction, and must not uncover a sample that came late to
+    // it.
+    boolean voidsLate = pieces.stream().anyMatch(piece -> !piece.ordered && !piece.isMarked());
+    return byMark(WriteContests.decided(pieces, voidsLate, guard));
   }
 
   private static NavigableMap<Slice, List<Stretch>> byMark(List<Piece> pieces) {
