@@ -18,6 +18,12 @@ public final class CachedTask {
   private static final int PLANS_MAX = 8;
 
   /**
+   * A plan has a copy of an output's fragments for each range of its missing steps. Beyond the one
+   * copy that every task needs, it may take about this much.
+   */
+  private static final long PLAN_BYTES = 512 << 10;
+
+  /**
    * A fragment that yields something.
    *
    * @param agreements whether each earlier question that it has met computes the same
@@ -42,6 +48,9 @@ public final class CachedTask {
   private final long regionBytesMax;
 
   private final long steps;
+
+  /** Into how many ranges an output's missing steps may fall. */
+  final int rangesMax;
 
   /** A task too large for the cache keeps its first regions, instead of pushing them out. */
   private final AtomicLong roomBytes;
@@ -71,6 +80,8 @@ public final class CachedTask {
       }
     }
     steps = outputs.stream().mapToLong(output -> output.question.times.count()).sum();
+    long copyBytes = outputs.stream().mapToLong(output -> output.question.heapBytes).sum();
+    rangesMax = (int) Math.max(1, PLAN_BYTES / Math.max(1, copyBytes));
   }
 
   /** What a scan would now read of a region: the selections of the steps that the cache lacks. */
@@ -100,7 +111,7 @@ public final class CachedTask {
       narrowed.add(pipeline.reading(whole.between(filter.minNanos(), filter.maxNanos())));
     }
     var plan = new Plan(cuts.pipelines(), narrowed, fragments);
-    if (plans.size() >= PLANS_MAX) {
+    if (plans.size() >= Math.min(PLANS_MAX, rangesMax)) {
       plans.clear();
     }
     plans.put(missing, plan);

@@ -31,8 +31,12 @@ record MissingSteps(@Nullable Entry earlier, List<StepRange> ranges) {
     steps.set(0, shared.from());
     steps.set(shared.to(), question.times.count());
     List<StepRange> runs = Formula.runsOf(steps, 0);
-    return new MissingSteps(
-        earlier, runs.size() < 2 ? runs : Formula.runsOf(steps, stepsInWindow(output)));
+    long gapMax = runs.size() < 2 ? 0 : stepsInWindow(output);
+    for (runs = Formula.runsOf(steps, gapMax); runs.size() > task.rangesMax; ) {
+      gapMax = 2 * gapMax + 1;
+      runs = Formula.runsOf(steps, gapMax);
+    }
+    return new MissingSteps(earlier, runs);
   }
 
   /** Ranges that are closer than this would read the same points twice. */
