@@ -50,6 +50,12 @@ public interface SeriesSnapshot extends AutoCloseable {
     return new ChangeLog().now(0);
   }
 
+  /**
+   * Has the node's loop run this once if the node wants the snapshot's memory back, and may soon
+   * end its reads. Call it on that loop.
+   */
+  default void whenWantedBack(Runnable hurry) {}
+
   /** How far a snapshot reached. It pins none of the snapshot's data. */
   interface Extent {
     Extent NOTHING = new Extent() {};

@@ -111,6 +111,28 @@ class ClusterReadTest {
   }
 
   @Test
+  void aNodeThatNeedsItsMemoryDoesNotWaitForASlowClient() {
+    int freed = 0;
+    for (long seed = 0; seed < 30; seed++) {
+      var test = new ReadWorld(seed);
+      ReadWorld.Outcome export = test.read(EXPORT_ALL);
+      export.keepUp = false;
+      export.onSurplus = chunk -> test.gateway().post(() -> export.read.setAside(chunk.length()));
+      test.world.runFor(Duration.ofSeconds(2));
+      freed += test.openSnapshots();
+      test.wantSnapshotsBack();
+      test.world.runFor(Duration.ofSeconds(10));
+      assertThat(test.openSnapshots()).as("seed %d", seed).isZero();
+      List.copyOf(export.chunks)
+          .forEach(chunk -> test.gateway().post(() -> export.read.consumed(chunk)));
+      export.keepUp = true;
+      test.await(export);
+      assertExported(test, export);
+    }
+    assertThat(freed).isGreaterThan(30);
+  }
+
+  @Test
   void aNodeThatStopsDoesNotWaitForASlowClient() {
     int withSurplus = 0;
     for (long seed = 0; seed < 60; seed++) {

@@ -122,6 +122,7 @@ final class ReadWorld {
   final List<SimHost> nodes = new ArrayList<>();
   final Map<Labels, Points> series = new TreeMap<>();
   final Set<Integer> unreadable = new TreeSet<>();
+  private final List<Runnable> hurries = new ArrayList<>();
 
   /** Regions whose next snapshot is a follower's, with a file that has been deleted. */
   final Set<Integer> outdated = new TreeSet<>();
@@ -268,6 +269,12 @@ final class ReadWorld {
     world.after(Duration.ofMillis(25).plusNanos(100_000), () -> starve(host));
   }
 
+  /** Has each node want back the memory of the snapshots that it has given out. */
+  void wantSnapshotsBack() {
+    hurries.forEach(Runnable::run);
+    hurries.clear();
+  }
+
   int openSnapshots() {
     return nodes.stream().mapToInt(this::openSnapshots).sum();
   }
@@ -348,6 +355,11 @@ final class ReadWorld {
                   }
                   onOpen.accept(region, guard);
                   return data.open(selection, guard);
+                }
+
+                @Override
+                public void whenWantedBack(Runnable hurry) {
+                  hurries.add(() -> node.post(hurry));
                 }
 
                 @Override

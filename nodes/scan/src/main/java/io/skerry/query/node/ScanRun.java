@@ -55,6 +55,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
   private int stalledSeconds;
   private boolean ended;
   private boolean nodeStops;
+  private boolean hurried;
 
   /** While the node is {@code crowded}, the run fails sooner than wait behind long scans. */
   ScanRun(
@@ -147,7 +148,18 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
       if (!refused.isEmpty()) {
         pages.refuse(refused, false);
       }
+      if (job.streamed) {
+        pinned.forEach(each -> each.snapshot().whenWantedBack(this::hurry));
+      }
       attempt.start();
+    }
+  }
+
+  /** The gateway then takes the rest ahead of its client, as it does from a node that stops. */
+  private void hurry() {
+    if (!hurried && !ended) {
+      hurried = true;
+      sayWorking();
     }
   }
 
@@ -241,7 +253,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
             working.isLengthy(),
             services.delayMicros(),
             working.attempt == null ? 0 : working.attempt.storeSilentNanos(),
-            nodeStops,
+            nodeStops || hurried,
             working.neededStore && !working.provedLong));
   }
 
@@ -279,7 +291,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
    * client is the gateway's to judge: it alone knows whether these pages merely wait their turn.
    */
   void onSecond() {
-    if (nodeStops && isHalfSent()) {
+    if (hurried || (nodeStops && isHalfSent())) {
       sayWorking();
     }
     if (pages.full()) {

@@ -16,7 +16,8 @@ import java.util.function.IntPredicate;
 
 /**
  * The snapshots that readers hold. Buffers that they keep alive after a flush do not count against
- * writers; once those pass an allowance of their own, the oldest readers are ended.
+ * writers; as those near an allowance of their own their readers are hurried, and past it the
+ * oldest are ended.
  */
 public final class Snapshots {
   private record Reader(
@@ -26,6 +27,9 @@ public final class Snapshots {
           || files.stream().anyMatch(file -> file.isDropped() && file.heapBytes() > 0);
     }
   }
+
+  /** More would share the node's pace, and none would end in time. */
+  private static final int HURRIED_MAX = 2;
 
   private final Services services;
   private final Map<Long, Reader> readers = new LinkedHashMap<>();
@@ -100,7 +104,7 @@ public final class Snapshots {
   }
 
   public void revokeExcess() {
-    if (!services.memory().readersHoldTooMuch()) {
+    if (!services.memory().readersHoldMuch()) {
       return;
     }
     for (Reader oldest : List.copyOf(readers.values())) {
@@ -109,6 +113,11 @@ public final class Snapshots {
         oldest.snapshot.close();
       }
     }
+    readers.values().stream()
+        .filter(Reader::holdsDroppedMemory)
+        .limit(HURRIED_MAX)
+        .toList()
+        .forEach(oldest -> oldest.snapshot.askBack());
   }
 
   private void release(long id) {

@@ -372,11 +372,16 @@ public final class MemoryBudget {
     return inFlightBytes < Math.max(limit / 2, MIN_IN_FLIGHT_BYTES);
   }
 
+  /** Whether they hold more than the least that they are ever allowed. */
+  public boolean readersHoldMuch() {
+    return pinnedBytes > limit / 4;
+  }
+
   public boolean readersHoldTooMuch() {
     long allowance =
         limit
             - Math.clamp(used() - limit, 0, maxLentBytes())
             - Math.max(0, tableBytes - tableLimit());
-    return pinnedBytes > Math.max(allowance, limit / 4);
+    return readersHoldMuch() && pinnedBytes > allowance;
   }
 }
