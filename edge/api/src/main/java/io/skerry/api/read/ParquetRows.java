@@ -92,6 +92,9 @@ final class ParquetRows extends ExportRows {
   /** The current series' label names and values in turn, or else a value for each column. */
   private List<Slice> labels = List.of();
 
+  /** Each takes two places in dictionaries. A label that the series lacks takes none. */
+  private int entriesPerRow;
+
   /** The rows in the open page, of which the first {@code namedRows} have their series' names. */
   private int rows;
 
@@ -130,6 +133,11 @@ final class ParquetRows extends ExportRows {
     nameRows();
     metric = Slice.of(key.metric().getBytes(StandardCharsets.UTF_8));
     labels = apart == null ? LabelColumns.textsOf(key) : apart.valuesOf(key);
+    int named = labels.size();
+    for (int index = 0; apart != null && index < labels.size(); index++) {
+      named -= labels.get(index).length() == 0 ? 1 : 0;
+    }
+    entriesPerRow = Math.ceilDiv(named, 2);
     rowsMax = dictionariesAreFull() ? rows : rowsThatFit();
   }
 
@@ -197,7 +205,7 @@ final class ParquetRows extends ExportRows {
       }
       metrics.addRows(count);
       ofLabels.forEach(column -> column.addRows(count));
-      levels.addRows(count, entriesPerRow());
+      levels.addRows(count, entriesPerRow);
       namedRows = rows;
     }
   }
@@ -216,12 +224,7 @@ final class ParquetRows extends ExportRows {
 
   private int rowsThatFit() {
     return Math.min(
-        PAGE_ROWS, rows + (PAGE_LABELS - levels.entries()) / Math.max(1, entriesPerRow()));
-  }
-
-  /** Each takes two places in dictionaries. */
-  private int entriesPerRow() {
-    return Math.ceilDiv(labels.size(), 2);
+        PAGE_ROWS, rows + (PAGE_LABELS - levels.entries()) / Math.max(1, entriesPerRow));
   }
 
   private boolean dictionariesAreFull() {

@@ -2,6 +2,7 @@ package io.skerry.api.read;
 
 import io.airlift.compress.v3.zstd.ZstdCompressor;
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.QueryBudget;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,37 +18,35 @@ import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.OutputFile;
 import org.apache.parquet.io.PositionOutputStream;
 import org.apache.parquet.schema.MessageType;
+import org.jspecify.annotations.Nullable;
 
 /** Fits Parquet's file writer to an HTTP answer: it is sent a row group at a time. */
 final class ParquetStream {
-  /** The footer describes every page and column chunk, so it grows until the end. */
-  private static final long FOOTER_BYTES_PER_PAGE = 256;
-
-  private static final long FOOTER_BYTES_PER_CHUNK = 1024;
-  private static final int STATISTICS_TEXT_BYTES = 64;
+  /** What the library notes of a page, until its row group ends. */
+  private static final long HEAP_PER_PAGE = 256;
 
   private final MessageType schema;
   private final QueryBudget budget;
-  private final ParquetFileWriter writer;
+  private final Answer answer;
+  private final ParquetFooter footer;
   private final Zstd zstd = new Zstd();
   private ColumnChunkPageWriteStore rowGroup;
   private long rowGroupRows;
+  private long rowGroupPages;
 
   ParquetStream(MessageType schema, JsonResponse out, QueryBudget budget) throws IOException {
     this.schema = schema;
     this.budget = budget;
-    ParquetProperties properties =
-        ParquetProperties.builder().withStatisticsTruncateLength(STATISTICS_TEXT_BYTES).build();
-    writer =
-        new ParquetFileWriter(
-            new Answer(out), schema, ParquetFileWriter.Mode.CREATE, 0, 0, null, properties);
-    writer.start();
+    answer = new Answer(out);
+    answer.write(ParquetFileWriter.MAGIC);
+    footer = new ParquetFooter(end(newWriter()), budget);
     rowGroup = newRowGroup();
   }
 
   void endPage(List<ParquetColumn> columns, int rows, ParquetLevels labels) throws IOException {
     if (rows > 0) {
-      budget.reserve(FOOTER_BYTES_PER_PAGE * columns.size());
+      budget.reserve(HEAP_PER_PAGE * columns.size());
+      rowGroupPages += columns.size();
       for (ParquetColumn column : columns) {
         column.endPage(rowGroup.getPageWriter(column.descriptor), rows, labels);
       }
@@ -67,19 +66,48 @@ final class ParquetStream {
       for (ParquetColumn column : columns) {
         column.endRowGroup(rowGroup.getPageWriter(column.descriptor));
       }
+      ParquetFileWriter writer = newWriter();
       writer.startBlock(rowGroupRows);
       rowGroup.flushToFileWriter(writer);
       writer.endBlock();
       rowGroup.close();
       rowGroup = newRowGroup();
       rowGroupRows = 0;
-      budget.reserve(FOOTER_BYTES_PER_CHUNK * columns.size());
+      budget.release(HEAP_PER_PAGE * rowGroupPages);
+      rowGroupPages = 0;
+      footer.add(end(writer));
     }
   }
 
   /** Writes the footer, without which no reader takes the file. */
   void finish() throws IOException {
+    footer.writeTo(answer);
+  }
+
+  /**
+   * A writer holds a description of every page until it ends. So each row group has its own, whose
+   * start and end are kept out of the answer.
+   */
+  private ParquetFileWriter newWriter() throws IOException {
+    ParquetProperties properties =
+        ParquetProperties.builder()
+            .withStatisticsTruncateLength(ParquetFooter.STATISTICS_TEXT_BYTES)
+            .build();
+    var writer =
+        new ParquetFileWriter(
+            answer, schema, ParquetFileWriter.Mode.CREATE, 0, 0, null, properties);
+    answer.aside = new ByteWriter();
+    writer.start();
+    answer.aside = null;
+    return writer;
+  }
+
+  private Slice end(ParquetFileWriter writer) throws IOException {
+    var end = new ByteWriter();
+    answer.aside = end;
     writer.end(Map.of());
+    answer.aside = null;
+    return end.slice();
   }
 
   private ColumnChunkPageWriteStore newRowGroup() {
@@ -87,7 +115,7 @@ final class ParquetStream {
         .withCompressorProvider(_ -> zstd)
         .withSchema(schema)
         .withAllocator(HeapByteBufferAllocator.getInstance())
-        .withColumnIndexTruncateLength(STATISTICS_TEXT_BYTES)
+        .withColumnIndexTruncateLength(ParquetFooter.STATISTICS_TEXT_BYTES)
         .build();
   }
 
@@ -95,18 +123,24 @@ final class ParquetStream {
     private final JsonResponse out;
     private long position;
 
+    /** If set, it takes what is written, which then is no part of the answer. */
+    @Nullable ByteWriter aside;
+
     Answer(JsonResponse out) {
       this.out = out;
     }
 
     @Override
-    public void write(int value) {
-      out.bytes().writeByte(value);
-      position++;
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
     }
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
+      if (aside != null) {
+        aside.write(bytes, offset, length);
+        return;
+      }
       out.bytes().write(bytes, offset, length);
       position += length;
       out.sendIfFull();
@@ -114,7 +148,7 @@ final class ParquetStream {
 
     @Override
     public long getPos() {
-      return position;
+      return position + (aside == null ? 0 : aside.size());
     }
 
     @Override
