@@ -50,6 +50,11 @@
       <groupId>blue.strategic.parquet</groupId>
       <artifactId>parquet-floor</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer-junit</artifactId>
+      <scope>test</scope>
+    </dependency>
 
     <!-- The console's chart and editor. Their own poms give version ranges, so each is pinned here. -->
     <dependency>

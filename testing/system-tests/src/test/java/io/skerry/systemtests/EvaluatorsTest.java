@@ -196,11 +196,17 @@ class EvaluatorsTest {
     for (var selector :
         Map.of(
                 "{__name__=~'odd.+'}",
+                5,
+                "{__name__=~'(U__)?odd.+'}",
                 7,
                 "odd_v{U__feeder_2d_id='7',U__a='b',U___31__fc_='c'}",
                 1,
                 "U__odd__v_2e_x",
                 2,
+                "{__name__=~'U__odd.+|odd_v',U__feeder_2d_id='7'}",
+                3,
+                "{__name__!~'U__odd.+',U__feeder_2d_id='7',U__a='b'}",
+                1,
                 "odd_v and on (U__feeder_2d_id) U__odd__v_2e_x",
                 1)
             .entrySet()) {

@@ -104,6 +104,21 @@ public final class JsonResponse extends JsonWriter implements AutoCloseable {
     }
   }
 
+  /** Tells a client that has {@linkplain ReadApi#BREAK_MARK_HEADER asked} why no more comes. */
+  void breakOff(String reason) {
+    String mark = exchange.header(ReadApi.BREAK_MARK_HEADER);
+    if (stream == null || mark == null || mark.isEmpty() || exchange.clientLeft()) {
+      return;
+    }
+    byte[] end = (mark + reason).getBytes(StandardCharsets.UTF_8);
+    try {
+      stream.write(end, 0, Math.min(end.length, ReadApi.REASON_BYTES_MAX));
+      stream.finish();
+    } catch (IOException clientLeft) {
+      close();
+    }
+  }
+
   @Override
   public void close() {
     if (stream != null) {

@@ -4,11 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.QueryException;
-import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.rows.Keys;
 import io.skerry.series.Labels;
-import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -57,17 +55,8 @@ final class LabelColumns {
   /** Blocks. */
   static Collection<String> namesIn(List<ReadTask.Filter> filters, Request request)
       throws IOException {
-    List<ReadTask.Filter> listed =
-        filters.stream()
-            .map(
-                each ->
-                    new ReadTask.Filter(
-                        each.conditions(), each.minNanos(), each.maxNanos(), Selection.Need.LABELS))
-            .toList();
     // The metric's name is listed too.
-    var task =
-        new ReadTask.ListLabels(request.throughBuckets(listed), Optional.empty(), COLUMNS_MAX + 2);
-    return Chunks.readTexts(request.fetch(task), request.budget());
+    return LabelEndpoints.valuesIn(filters, Optional.empty(), COLUMNS_MAX + 2, request);
   }
 
   List<String> headings() {

@@ -87,9 +87,21 @@ final class LabelEndpoints {
     int limit = request.parameters().limit();
     // One more than the limit shows whether the answer is cut short.
     int needed = limit == Integer.MAX_VALUE ? 0 : limit + 1;
-    var task =
-        new ReadTask.ListLabels(
-            request.throughBuckets(filters(request.parameters(), true)), label, needed);
+    return valuesIn(filters(request.parameters(), true), label, needed, request);
+  }
+
+  /** The lowest so many of a label's values or of the labels' names, or with 0 all. Blocks. */
+  static SortedSet<String> valuesIn(
+      List<ReadTask.Filter> filters, Optional<String> label, int limit, Request request)
+      throws IOException {
+    List<ReadTask.Filter> listed =
+        filters.stream()
+            .map(
+                each ->
+                    new ReadTask.Filter(
+                        each.conditions(), each.minNanos(), each.maxNanos(), Selection.Need.LABELS))
+            .toList();
+    var task = new ReadTask.ListLabels(request.throughBuckets(listed), label, limit);
     return Chunks.readTexts(request.fetch(task), request.budget());
   }
 

@@ -47,6 +47,12 @@ enum LegacyNames {
     return escaped;
   }
 
+  /** Accepts the names that need no escapes. */
+  io.skerry.series.Matcher keeping(String label) {
+    return new io.skerry.series.Matcher(
+        io.skerry.series.Matcher.Type.REGEX, label, valid.pattern());
+  }
+
   private boolean keeps(String name) {
     return valid.matcher(name).matches();
   }

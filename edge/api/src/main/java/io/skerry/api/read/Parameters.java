@@ -26,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ final class Parameters {
       Map.of("round_digits", "[1-9]\\d{2,}", "latency_offset", "0+[a-z]*", "trace", "0|false");
 
   private final HttpExchange exchange;
+  private @Nullable Scope scope;
 
   Parameters(HttpExchange exchange) {
     this.exchange = exchange;
@@ -70,6 +72,11 @@ final class Parameters {
     if (text(name).filter(value -> !value.matches(harmlessValues)).isPresent()) {
       throw invalid(name, "it is not supported here");
     }
+  }
+
+  /** Whether its token or tenant confines it to one db. */
+  boolean isConfined() {
+    return exchange.caller().db() != null;
   }
 
   String pathVariable(String name) {
@@ -157,11 +164,16 @@ final class Parameters {
 
   /** As Prometheus reads a time: a number is rounded, and a date is cut to its millisecond. */
   Optional<Long> millis(String name) {
+    return millis(name, Parameters::seconds);
+  }
+
+  /** The same, with another way to read a named text as seconds. */
+  Optional<Long> millis(String name, BiFunction<String, String, BigDecimal> asSeconds) {
     return time(name)
         .map(
             value ->
                 toMillis(
-                    seconds(name, value),
+                    asSeconds.apply(name, value),
                     isNumber(value) ? RoundingMode.HALF_UP : RoundingMode.FLOOR));
   }
 
@@ -211,17 +223,24 @@ final class Parameters {
     if (selectors.isEmpty() && !optional) {
       throw missing("match[]");
     }
-    Scope scope = scope();
-    if (selectors.size() * scope.alternatives().size() > SELECTORS_MAX) {
+    if (selectors.size() * scope().alternatives().size() > SELECTORS_MAX) {
       throw invalid(Scope.PARAMETER, "with match[] they make over " + SELECTORS_MAX + " selectors");
     }
-    return scope.narrow(
-        orEverything(selectors).stream()
-            .map(conditions -> new ReadTask.Filter(conditions, minNanos, maxNanos, need))
-            .toList());
+    return scope()
+        .narrow(
+            orEverything(selectors).stream()
+                .map(conditions -> new ReadTask.Filter(conditions, minNanos, maxNanos, need))
+                .toList());
   }
 
   Scope scope() {
+    if (scope == null) {
+      scope = parseScope();
+    }
+    return scope;
+  }
+
+  private Scope parseScope() {
     List<Condition> labels =
         ExtraLabel.of(exchange).stream()
             .map(label -> new Condition(Matcher.Type.EQUAL, label.name(), label.value()))

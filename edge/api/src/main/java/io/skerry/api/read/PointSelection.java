@@ -106,7 +106,7 @@ public final class PointSelection {
   }
 
   /** Only a number can be in another unit than seconds. */
-  private static BigDecimal seconds(String name, String text) {
+  static BigDecimal seconds(String name, String text) {
     BigDecimal time = Parameters.seconds(name, text);
     return Parameters.isNumber(text) ? scaleToSeconds(time) : time;
   }

@@ -33,8 +33,8 @@ final class RangeParameters {
   }
 
   private static QueryTimes times(Parameters parameters, boolean ofExport) {
-    long start = parameters.millis("start").orElseThrow(() -> Parameters.missing("start"));
-    long end = parameters.millis("end").orElseThrow(() -> Parameters.missing("end"));
+    long start = bound("start", parameters, ofExport);
+    long end = bound("end", parameters, ofExport);
     String step = parameters.text("step").orElseThrow(() -> Parameters.missing("step"));
     Optional<ZoneId> zone = parameters.zone();
     Period period;
@@ -54,6 +54,12 @@ final class RangeParameters {
       period = Period.ofDays((int) (millis / DAY_MILLIS));
     }
     return new QueryTimes(start, end, 0, new CalendarStep(period, zone.orElse(ZoneOffset.UTC)));
+  }
+
+  /** An export takes numbers in the units of its own rows too, whether or not it has a query. */
+  private static long bound(String name, Parameters parameters, boolean ofExport) {
+    return (ofExport ? parameters.millis(name, PointSelection::seconds) : parameters.millis(name))
+        .orElseThrow(() -> Parameters.missing(name));
   }
 
   static ZoneId zone(String name) {

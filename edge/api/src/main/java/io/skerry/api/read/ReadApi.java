@@ -40,6 +40,15 @@ public final class ReadApi {
   /** An export's warnings, one to a line, encoded as in a form. */
   public static final String WARNINGS_HEADER = "skerry-warnings";
 
+  /**
+   * A client that sends a random text in this header takes it on itself to look for that text in
+   * the last {@link #REASON_BYTES_MAX} of the answer. If a streamed answer cannot go on, it then
+   * ends with that text and the reason, in place of a broken connection.
+   */
+  public static final String BREAK_MARK_HEADER = "skerry-break-mark";
+
+  public static final int REASON_BYTES_MAX = 8 << 10;
+
   private static final int QUERIES_MAX = 2048;
 
   /** The last places are not for dashboards, or a storm of them would shut rules out. */
@@ -97,7 +106,7 @@ public final class ReadApi {
   private volatile ReplicaFilters replicas;
   private volatile ClusterSettings clusterSettings;
   private final Semaphore queries = new Semaphore(QUERIES_MAX);
-  private final Semaphore exports = new Semaphore(EXPORTS_MAX);
+  private final ExportPlaces exports = new ExportPlaces(EXPORTS_MAX, EXPORTS_MAX);
   private final Executor threads =
       new ReadThreads(Thread.ofPlatform().daemon().name("read-", 1).factory());
 
@@ -166,7 +175,7 @@ public final class ReadApi {
   private List<Route> readRoutes() {
 
     return List.of(
-        route("export", exportEndpoint::serve),
+        Route.getOrForm("/api/v1/export", Access.READ, export()),
         route("query", queryEndpoints::instant),
         route("query_range", queryEndpoints::range),
         Route.post("/api/v1/read", Access.READ, this::remoteRead)
@@ -195,6 +204,15 @@ public final class ReadApi {
         route("metadata", MetadataEndpoint::serve),
         // Skerry keeps none, so the true answer is empty.
         fixed("query_exemplars", "[]"));
+  }
+
+  private HttpHandler export() {
+    return exchange ->
+        handler(
+                "export",
+                (request, out) ->
+                    exportEndpoint.serve(request, ReadLimits.of(exchange, clusterSettings), out))
+            .handle(exchange);
   }
 
   private void remoteRead(HttpExchange exchange) {
@@ -238,12 +256,22 @@ public final class ReadApi {
             (request, beforeAnswer) -> {
               try (var response =
                   new JsonResponse(exchange, type, request.budget(), beforeAnswer)) {
-                endpoint.serve(request, response);
-                response.finish();
-              } catch (QueryException e) {
-                throw request.explain(e);
+                answer(endpoint, request, response);
               }
             });
+  }
+
+  /** A failure is explained before the response closes, which looks as if the client had left. */
+  private static void answer(Endpoint endpoint, Request request, JsonResponse response)
+      throws IOException {
+    try {
+      endpoint.serve(request, response);
+      response.finish();
+    } catch (QueryException failure) {
+      QueryException cause = request.explain(failure);
+      response.breakOff(String.valueOf(cause.getMessage()));
+      throw cause;
+    }
   }
 
   private static Metrics.Durations durations(NodeContext context, String endpoint) {
@@ -254,10 +282,11 @@ public final class ReadApi {
 
   private void start(HttpExchange exchange, Kind kind, Metrics.Durations durations, Job job) {
     boolean export = kind == Kind.EXPORT;
-    Semaphore permits = export ? exports : queries;
     var limits = ReadLimits.of(exchange, clusterSettings);
-    int kept = export || limits.client().rank().isUrgent() ? 0 : KEPT_FOR_RULES;
-    if (permits.availablePermits() <= kept || !permits.tryAcquire()) {
+    int kept = limits.client().rank().isUrgent() ? 0 : KEPT_FOR_RULES;
+    if (!(export
+        ? exports.tryTake(limits)
+        : queries.availablePermits() > kept && queries.tryAcquire())) {
       String running = export ? EXPORTS_MAX + " exports" : (QUERIES_MAX - kept) + " queries";
       fail(
           exchange,
@@ -273,7 +302,11 @@ public final class ReadApi {
           try {
             serve(exchange, limits, job, kind);
           } finally {
-            permits.release();
+            if (export) {
+              exports.release(limits);
+            } else {
+              queries.release();
+            }
             durations.recordNanos(context.loop().nowNanos() - startNanos);
           }
         });

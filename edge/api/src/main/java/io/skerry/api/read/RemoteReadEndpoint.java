@@ -10,6 +10,9 @@ import io.skerry.promql.syntax.Parser;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.runtime.http.HttpExchange;
+import io.skerry.series.Condition;
+import io.skerry.series.Labels;
+import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,12 +21,17 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * One of Prometheus' remote reads. The whole answer is gathered before any is sent: it must be
  * sorted, and a storage node that dies meanwhile must not fail the client's rule.
  */
 final class RemoteReadEndpoint {
+  /** What the conditions take that are parsed from a character of short matchers. */
+  private static final int HEAP_PER_CHARACTER = 24;
+
   private final HttpExchange exchange;
   private final MemoryTurns turns;
   private final byte[] body;
@@ -58,25 +66,83 @@ final class RemoteReadEndpoint {
       throws IOException {
     List<ReadTask.Filter> filters = new ArrayList<>();
     List<Pipeline> pipelines = new ArrayList<>();
+    List<Integer> counts = new ArrayList<>();
     for (RemoteReadRequest.Query query : queries) {
-      for (String selector : query.selectors()) {
-        request.setSubject(new Subject(selector, query.endMillis() - query.startMillis()));
-        ReadTask.Evaluate one = rawPoints(query, selector);
-        filters.addAll(one.filters());
-        pipelines.addAll(one.pipelines());
-      }
+      request.budget().reserve(HEAP_PER_CHARACTER * query.textLength());
+      RangeCall range = rangeOf(query);
+      List<ReadTask.Filter> own = filtersOf(query, range, request);
+      filters.addAll(own);
+      own.forEach(_ -> pipelines.add(Pipeline.of(range).yielding(new Pipeline.RawPoints())));
+      counts.add(own.size());
     }
     Iterator<List<Partial>> found =
         filters.isEmpty()
             ? Collections.emptyIterator()
             : fetch(new ReadTask.Evaluate(filters, pipelines), request).iterator();
     List<List<RemoteSeries>> results = new ArrayList<>();
-    for (RemoteReadRequest.Query query : queries) {
+    for (int count : counts) {
       List<Partial> ofQuery = new ArrayList<>();
-      query.selectors().forEach(_ -> ofQuery.addAll(found.next()));
+      for (int filter = 0; filter < count; filter++) {
+        ofQuery.addAll(found.next());
+      }
       results.add(sorted(ofQuery, request));
     }
     return results;
+  }
+
+  /** No series passes two. */
+  private static List<ReadTask.Filter> filtersOf(
+      RemoteReadRequest.Query query, RangeCall range, Request request) throws IOException {
+    List<ReadTask.Filter> filters = new ArrayList<>();
+    String expressions = String.join(",", query.onEscapedMetric());
+    for (String selector : query.selectors()) {
+      request.budget().check();
+      request.setSubject(
+          new Subject(
+              expressions.isEmpty() ? selector : selector + "{" + expressions + "}",
+              query.endMillis() - query.startMillis()));
+      filters.add(
+          ReadTask.Filter.of(
+              new Selection(
+                  Parser.parseFilter(selector),
+                  range.minNanos(),
+                  range.maxNanos(),
+                  Selection.Need.ALL_POINTS)));
+    }
+    return expressions.isEmpty() || filters.isEmpty()
+        ? filters
+        : byEscapedMetric(filters, Parser.parseFilter("{" + expressions + "}"), request);
+  }
+
+  /** Storage nodes know no escaped names, so those are looked up, and tried here. */
+  private static List<ReadTask.Filter> byEscapedMetric(
+      List<ReadTask.Filter> filters, List<Matcher> expressions, Request request)
+      throws IOException {
+    Matcher kept = LegacyNames.METRIC.keeping(Labels.METRIC_NAME);
+    List<ReadTask.Filter> ofOthers =
+        request.parameters().scope().narrow(and(filters, List.of(kept.negated())));
+    List<Matcher> tests =
+        expressions.stream().map(each -> each.reporting(_ -> request.budget().check())).toList();
+    List<String> names =
+        LabelEndpoints.valuesIn(ofOthers, Optional.of(Labels.METRIC_NAME), 0, request).stream()
+            .filter(
+                name -> {
+                  String escaped = LegacyNames.METRIC.escape(name);
+                  return tests.stream().allMatch(each -> each.matches(escaped));
+                })
+            .toList();
+    List<Matcher> onPlain = Stream.concat(expressions.stream(), Stream.of(kept)).toList();
+    List<ReadTask.Filter> all = new ArrayList<>(and(filters, onPlain));
+    if (!names.isEmpty()) {
+      Matcher listed = Matcher.anyOf(Labels.METRIC_NAME, names);
+      request.budget().reserve(2L * listed.value().length() * filters.size());
+      all.addAll(and(filters, List.of(listed)));
+    }
+    return all;
+  }
+
+  private static List<ReadTask.Filter> and(List<ReadTask.Filter> filters, List<Matcher> more) {
+    return Scope.with(filters, more.stream().map(Condition::of).toList());
   }
 
   private static List<List<Partial>> fetch(ReadTask.Evaluate all, Request request)
@@ -111,25 +177,14 @@ final class RemoteReadEndpoint {
    * sees, or with the samples of a pair that a rate sees. Unlike an export's, this task takes its
    * turn on the storage nodes.
    */
-  private static ReadTask.Evaluate rawPoints(RemoteReadRequest.Query query, String selector) {
+  private static RangeCall rangeOf(RemoteReadRequest.Query query) {
     Grid end = Grid.instant(query.endMillis());
-    long rangeMillis = query.endMillis() - query.startMillis() + 1;
-    var range =
-        new RangeCall(
-            query.ofCounters() ? RangeFunction.RATE : RangeFunction.LATEST,
-            end,
-            end,
-            rangeMillis,
-            Scalars.UNUSED,
-            Scalars.UNUSED);
-    var selection =
-        new Selection(
-            Parser.parseFilter(selector),
-            range.minNanos(),
-            range.maxNanos(),
-            Selection.Need.ALL_POINTS);
-    return new ReadTask.Evaluate(
-        List.of(ReadTask.Filter.of(selection)),
-        List.of(Pipeline.of(range).yielding(new Pipeline.RawPoints())));
+    return new RangeCall(
+        query.ofCounters() ? RangeFunction.RATE : RangeFunction.LATEST,
+        end,
+        end,
+        Math.max(0, query.endMillis() - query.startMillis()) + 1,
+        Scalars.UNUSED,
+        Scalars.UNUSED);
   }
 }

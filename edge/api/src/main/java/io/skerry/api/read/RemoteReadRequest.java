@@ -15,6 +15,7 @@ import io.skerry.series.Labels;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +29,10 @@ record RemoteReadRequest(List<Query> queries, boolean chunked) {
 
   private static final int QUERIES_MAX = 1000;
   private static final int ESCAPED_MAX = 6;
+
+  /** Of all selectors, which escaped names multiply. */
+  private static final int TEXT_LENGTH_MAX = 1 << 20;
+
   private static final List<String> OPERATORS = List.of("=", "!=", "=~", "!~");
   private static final long SAMPLES = 0;
   private static final long STREAMED_XOR_CHUNKS = 1;
@@ -35,10 +40,44 @@ record RemoteReadRequest(List<Query> queries, boolean chunked) {
   /**
    * Both bounds are inclusive.
    *
-   * @param selectors its matchers in PromQL, so that they meet the limits of any other selector. No
-   *     series matches two
+   * @param matchers each in PromQL, so that they meet the limits of any other selector. One may
+   *     have several cases, of which no series matches two
+   * @param onEscapedMetric the regular expressions that are to be tried on a metric's escaped name,
+   *     in PromQL too
    */
-  record Query(long startMillis, long endMillis, List<String> selectors, boolean ofCounters) {}
+  record Query(
+      long startMillis,
+      long endMillis,
+      List<List<String>> matchers,
+      List<String> onEscapedMetric,
+      boolean ofCounters) {
+    /** One for each choice of its matchers' cases. */
+    List<String> selectors() {
+      List<String> selectors = new ArrayList<>();
+      for (int number = 0; number < selectorCount(); number++) {
+        var text = new StringJoiner(",", "{", "}");
+        int choices = number;
+        for (List<String> cases : matchers) {
+          text.add(cases.get(choices % cases.size()));
+          choices /= cases.size();
+        }
+        selectors.add(text.toString());
+      }
+      return selectors;
+    }
+
+    /** The most that its selectors and expressions can take. */
+    long textLength() {
+      return selectorCount()
+          * Stream.concat(matchers.stream().flatMap(List::stream), onEscapedMetric.stream())
+              .mapToLong(text -> text.length() + 1)
+              .sum();
+    }
+
+    private int selectorCount() {
+      return endMillis < startMillis ? 0 : 1 << withCases(matchers);
+    }
+  }
 
   /** If {@code legacy}, its names may be {@linkplain LegacyNames escaped}. */
   static RemoteReadRequest decode(byte[] snappy, boolean legacy) {
@@ -50,6 +89,10 @@ record RemoteReadRequest(List<Query> queries, boolean chunked) {
           throw QueryException.badRequest("a remote read may have " + QUERIES_MAX + " queries");
         }
         queries.add(query(UnknownFieldSet.parseFrom(query), legacy));
+      }
+      if (queries.stream().mapToLong(Query::textLength).sum() > TEXT_LENGTH_MAX) {
+        throw QueryException.badRequest(
+            "a remote read's matchers may take 1 MiB as text, and each escaped name doubles them");
       }
       return new RemoteReadRequest(queries, prefersChunks(request.getField(2)));
     } catch (IOException
@@ -73,32 +116,38 @@ record RemoteReadRequest(List<Query> queries, boolean chunked) {
   }
 
   private static Query query(UnknownFieldSet query, boolean legacy) throws IOException {
-    List<String> selectors = List.of("");
+    List<List<String>> matchers = new ArrayList<>();
+    List<String> onEscapedMetric = new ArrayList<>();
     for (ByteString bytes : query.getField(3).getLengthDelimitedList()) {
       UnknownFieldSet matcher = UnknownFieldSet.parseFrom(bytes);
       long type = number(matcher, 1);
       if (type < 0 || type >= OPERATORS.size()) {
         throw QueryException.badRequest("a matcher has the unknown type " + type);
       }
-      List<String> cases =
-          casesOf(text(matcher, 2), OPERATORS.get((int) type), text(matcher, 3), legacy);
-      selectors =
-          selectors.stream()
-              .flatMap(
-                  first -> cases.stream().map(last -> first.isEmpty() ? last : first + "," + last))
-              .toList();
-      if (selectors.size() > 1 << ESCAPED_MAX) {
-        throw QueryException.badRequest(
-            "a query may have " + ESCAPED_MAX + " matchers with escaped names");
+      String name = text(matcher, 2);
+      String operator = OPERATORS.get((int) type);
+      List<String> cases = casesOf(name, operator, text(matcher, 3), legacy);
+      if (legacy && name.equals(Labels.METRIC_NAME) && operator.endsWith("~")) {
+        onEscapedMetric.addAll(cases);
+      } else {
+        matchers.add(cases);
       }
     }
-    long start = millis(query, 1);
-    long end = millis(query, 2);
+    if (withCases(matchers) > ESCAPED_MAX) {
+      throw QueryException.badRequest(
+          "a query may have " + ESCAPED_MAX + " matchers with escaped names");
+    }
     return new Query(
-        start,
-        end,
-        end < start ? List.of() : selectors.stream().map(each -> "{" + each + "}").toList(),
+        millis(query, 1),
+        millis(query, 2),
+        matchers,
+        onEscapedMetric,
         isOfCounters(query.getField(4).getLengthDelimitedList()));
+  }
+
+  /** How many have two cases. */
+  private static long withCases(List<List<String>> matchers) {
+    return matchers.stream().filter(cases -> cases.size() > 1).count();
   }
 
   /** A selector within a subquery has that function's name too, but no range. */

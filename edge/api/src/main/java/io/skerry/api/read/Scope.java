@@ -8,7 +8,12 @@ import io.skerry.series.Condition;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -23,8 +28,11 @@ record Scope(List<List<Condition>> alternatives) {
   /** A query runs once for each disjoint part. */
   private static final int PARTS_MAX = 32;
 
-  /** What a coded condition takes besides its texts. */
-  private static final int CONDITION_BYTES_MIN = 8;
+  /** What a condition takes besides its texts, once a storage node has decoded it. */
+  private static final int CONDITION_BYTES_MIN = 64;
+
+  /** No expression is tried on a longer value, only to spare a query some parts. */
+  private static final int TRIED_LENGTH_MAX = 256;
 
   /** Filters that a series passes one of exactly if it is in scope and passes one of these. */
   List<ReadTask.Filter> narrow(List<ReadTask.Filter> filters) {
@@ -80,40 +88,80 @@ record Scope(List<List<Condition>> alternatives) {
     if (alternatives.stream().map(Scope::onMetricName).distinct().count() > 1) {
       throw Parameters.invalid(PARAMETER, "in a query they cannot differ in the metric name");
     }
+    List<List<Condition>> filters = alternatives.stream().distinct().toList();
+    if (filters.size() > PARTS_MAX) {
+      throw tooMany();
+    }
     List<List<Condition>> parts = new ArrayList<>();
-    for (int index = 0; index < alternatives.size(); index++) {
-      List<List<Condition>> remaining = List.of(alternatives.get(index));
-      for (List<Condition> earlier : alternatives.subList(0, index)) {
-        remaining = remaining.stream().flatMap(part -> subtract(part, earlier).stream()).toList();
-        if (parts.size() + remaining.size() > PARTS_MAX) {
-          throw tooMany();
-        }
+    List<Earlier> earlier = new ArrayList<>();
+    for (List<Condition> filter : filters) {
+      List<List<Condition>> remaining = List.of(filter);
+      for (Earlier other : earlier) {
+        List<List<Condition>> pieces = new ArrayList<>();
+        remaining.forEach(part -> other.subtractFrom(part, pieces, PARTS_MAX - parts.size()));
+        remaining = pieces;
       }
       parts.addAll(remaining);
+      earlier.add(new Earlier(filter, new HashMap<>()));
     }
     return parts;
   }
 
-  /** A part's series that fail another's conditions, divided by the first one that they fail. */
-  private static List<List<Condition>> subtract(List<Condition> part, List<Condition> other) {
-    if (part.stream().anyMatch(own -> other.stream().anyMatch(that -> excludes(own, that)))) {
-      return List.of(part);
-    }
-    List<List<Condition>> pieces = new ArrayList<>();
-    List<Condition> passed = part;
-    for (Condition condition : other) {
-      if (!part.contains(condition)) {
-        pieces.add(both(passed, List.of(negate(condition))));
-        passed = both(passed, List.of(condition));
+  /**
+   * An alternative whose series other parts must leave out.
+   *
+   * @param exclusions for each equality that it has met, whether no series of its own has that
+   */
+  private record Earlier(List<Condition> conditions, Map<Condition, Boolean> exclusions) {
+    /** Adds a part's series that fail these conditions, divided by the first one that they fail. */
+    void subtractFrom(List<Condition> part, List<List<Condition>> pieces, int piecesMax) {
+      if (isApartFrom(part)) {
+        add(part, pieces, piecesMax);
+        return;
+      }
+      Set<Condition> passed = new LinkedHashSet<>(part);
+      for (Condition condition : conditions) {
+        if (!passed.contains(condition)) {
+          add(both(List.copyOf(passed), List.of(negate(condition))), pieces, piecesMax);
+          passed.add(condition);
+        }
       }
     }
-    return pieces;
-  }
 
-  private static boolean excludes(Condition own, Condition that) {
-    return own.label().equals(that.label())
-        && own.type() == Matcher.Type.EQUAL
-        && !that.compile().matches(own.value());
+    private static void add(List<Condition> piece, List<List<Condition>> pieces, int piecesMax) {
+      if (pieces.size() >= piecesMax) {
+        throw tooMany();
+      }
+      pieces.add(piece);
+    }
+
+    /** A part with two values for a label is empty, so it is enough to try the first. */
+    private boolean isApartFrom(List<Condition> part) {
+      Map<String, Condition> equalities = new HashMap<>();
+      for (Condition own : part) {
+        if (own.type() == Matcher.Type.EQUAL) {
+          equalities.putIfAbsent(own.label(), own);
+        }
+      }
+      Set<Condition> untried = new HashSet<>(equalities.values());
+      untried.removeIf(own -> exclusions.putIfAbsent(own, false) != null);
+      for (Condition that : conditions) {
+        Condition own = equalities.get(that.label());
+        if (own != null && untried.contains(own) && rejects(that, own.value())) {
+          exclusions.put(own, true);
+        }
+      }
+      return equalities.values().stream().anyMatch(exclusions::get);
+    }
+
+    private static boolean rejects(Condition condition, String value) {
+      return switch (condition.type()) {
+        case EQUAL -> !condition.value().equals(value);
+        case NOT_EQUAL -> condition.value().equals(value);
+        case REGEX, NOT_REGEX ->
+            value.length() <= TRIED_LENGTH_MAX && !condition.compile().matches(value);
+      };
+    }
   }
 
   private static Condition negate(Condition condition) {
@@ -131,7 +179,7 @@ record Scope(List<List<Condition>> alternatives) {
     return conditions.stream().filter(each -> each.label().equals(Labels.METRIC_NAME)).toList();
   }
 
-  private static List<ReadTask.Filter> with(List<ReadTask.Filter> filters, List<Condition> more) {
+  static List<ReadTask.Filter> with(List<ReadTask.Filter> filters, List<Condition> more) {
     return filters.stream()
         .map(
             filter ->

@@ -31,6 +31,7 @@ class ParquetTurnsTest {
   private static void nest(ParquetTurns turns, QueryBudget budget, int[] running)
       throws IOException {
     turns.run(
+        ExportPlacesTest.limits("only", 0),
         budget,
         () -> {
           running[0]++;

@@ -13,7 +13,9 @@ import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class ScopeTest {
   private static final ReplicaFilters REPLICAS = new ReplicaFilters("replica");
@@ -39,6 +41,34 @@ class ScopeTest {
       ReadTask task = REPLICAS.translate(new Scope(alternatives).narrow(sumOf(1), REPLICAS));
       assertThat(task.selections()).hasSize(2).allMatch(Selection::namesReplica);
     }
+  }
+
+  @Test
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aLongFilterIsRefusedBeforeItIsDivided() {
+    var scope = new Scope(List.of(unequal("a", 15), unequal("b", 10_000), unequal("c", 1)));
+    assertThatThrownBy(() -> scope.narrow(sumOf(1), REPLICAS)).hasMessageContaining("too many");
+  }
+
+  @Test
+  void shortConditionsCountAsWhatTheyTakeOnANode() {
+    var scope = new Scope(List.of(unequal("a", 1000)));
+    assertThat(scope.narrow(sumOf(100), REPLICAS).filters()).hasSize(100);
+    assertThatThrownBy(() -> scope.narrow(sumOf(200), REPLICAS))
+        .hasMessageContaining("limit of 8 MiB");
+  }
+
+  @Test
+  void aFilterIsCompiledOnceForAllSelectors() {
+    var selections = scope.narrow(sumOf(2), REPLICAS).selections();
+    assertThat(selections.getFirst().matchers().getLast())
+        .isSameAs(selections.getLast().matchers().getLast());
+  }
+
+  private static List<Condition> unequal(String prefix, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(n -> new Condition(Matcher.Type.NOT_EQUAL, prefix + n, "x"))
+        .toList();
   }
 
   private static ReadTask.Evaluate sumOf(int selectors) {

@@ -29,8 +29,16 @@ public record CandidateRegions(int[] regions, int[] partitions) {
   public static CandidateRegions of(List<ReadTask.Filter> filters, ClusterSpec cluster) {
     var partitioner = new Partitioner(cluster);
     Set<Integer> selected = new TreeSet<>();
+    // Every selector repeats an extra filter, which may list thousands of partitions.
     boolean pruned =
-        filters.stream().allMatch(filter -> addPartitions(filter, cluster, partitioner, selected));
+        filters.stream()
+            .map(
+                filter ->
+                    filter.conditions().stream()
+                        .filter(each -> cluster.partitionBy().contains(each.label()))
+                        .toList())
+            .distinct()
+            .allMatch(conditions -> addPartitions(conditions, cluster, partitioner, selected));
     int[] partitions =
         pruned ? selected.stream().mapToInt(Integer::intValue).toArray() : new int[0];
     IntStream regions =
@@ -60,16 +68,17 @@ public record CandidateRegions(int[] regions, int[] partitions) {
   }
 
   /**
-   * Adds those that the filter allows, or returns false if it allows some that cannot be listed.
+   * Adds those that the conditions allow, or returns false if they allow some that cannot be
+   * listed.
    */
   private static boolean addPartitions(
-      ReadTask.Filter filter,
+      List<Condition> conditions,
       ClusterSpec cluster,
       Partitioner partitioner,
       Set<Integer> partitions) {
     List<Map<String, String>> combinations = List.of(Map.of());
     for (String label : cluster.partitionBy()) {
-      List<String> values = allowedValues(filter, label);
+      List<String> values = allowedValues(conditions, label);
       if (values == null
           || !values.stream().allMatch(Keys::canHold)
           || (long) values.size() * combinations.size() > COMBINATIONS_MAX) {
@@ -89,9 +98,9 @@ public record CandidateRegions(int[] regions, int[] partitions) {
     return true;
   }
 
-  private static @Nullable List<String> allowedValues(ReadTask.Filter filter, String label) {
+  private static @Nullable List<String> allowedValues(List<Condition> conditions, String label) {
     List<String> allowed = null;
-    for (Condition condition : filter.conditions()) {
+    for (Condition condition : conditions) {
       if (condition.onReplica()) {
         // 0.6.0 took a partition label for the replica label, and placed its series without it.
         continue;

@@ -12,8 +12,11 @@ import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** What a storage node is to do with each of its regions. {@link Chunks} decodes the answers. */
@@ -38,7 +41,7 @@ public sealed interface ReadTask {
 
   /** The filters, compiled. */
   default List<Selection> selections() {
-    return filters().stream().map(Filter::compile).toList();
+    return Filter.compileAll(filters());
   }
 
   /** Whether nodes can cache its results, and should. */
@@ -76,8 +79,8 @@ public sealed interface ReadTask {
     @Override
     public List<Selection> selections() {
       List<Selection> selections = new ArrayList<>();
-      for (Filter filter : filters) {
-        selections.add(pipelines.get(selections.size()).reading(filter.compile()));
+      for (Selection selection : Filter.compileAll(filters)) {
+        selections.add(pipelines.get(selections.size()).reading(selection));
       }
       return selections;
     }
@@ -125,7 +128,7 @@ public sealed interface ReadTask {
     public List<Selection> selections() {
       Selection.Use ofPoints = forRemoval ? Selection.Use.REMOVAL : Selection.Use.POINTS;
       Selection.Use use = withRollups ? Selection.Use.RESTORE : ofPoints;
-      return filters.stream().map(filter -> filter.compile().withUse(use)).toList();
+      return Filter.compileAll(filters).stream().map(each -> each.withUse(use)).toList();
     }
 
     public static StreamPoints of(Selection... selections) {
@@ -151,8 +154,8 @@ public sealed interface ReadTask {
       implements ReadTask {
     @Override
     public List<Selection> selections() {
-      return filters.stream()
-          .map(filter -> filter.compile().withNeed(Selection.Need.LABELS))
+      return Filter.compileAll(filters).stream()
+          .map(each -> each.withNeed(Selection.Need.LABELS))
           .toList();
     }
   }
@@ -166,7 +169,9 @@ public sealed interface ReadTask {
   record ListStoredValues(List<Filter> filters, String label, int limit) implements ReadTask {
     @Override
     public List<Selection> selections() {
-      return filters.stream().map(each -> each.compile().withUse(Selection.Use.REMOVAL)).toList();
+      return Filter.compileAll(filters).stream()
+          .map(each -> each.withUse(Selection.Use.REMOVAL))
+          .toList();
     }
   }
 
@@ -181,10 +186,25 @@ public sealed interface ReadTask {
       return new Filter(conditions, newMinNanos, newMaxNanos, need);
     }
 
+    /** A condition that several have, as each has an extra filter's, is compiled once. */
+    public static List<Selection> compileAll(List<Filter> filters) {
+      if (filters.size() == 1) {
+        return List.of(filters.getFirst().compile());
+      }
+      Map<Condition, Matcher> known = new HashMap<>();
+      return filters.stream()
+          .map(filter -> filter.compile(each -> known.computeIfAbsent(each, Condition::compile)))
+          .toList();
+    }
+
     public Selection compile() {
+      return compile(Condition::compile);
+    }
+
+    private Selection compile(Function<Condition, Matcher> compiler) {
       Matcher[] matchers = new Matcher[conditions.size()];
       for (int index = 0; index < matchers.length; index++) {
-        matchers[index] = conditions.get(index).compile();
+        matchers[index] = compiler.apply(conditions.get(index));
       }
       return new Selection(List.of(matchers), minNanos, maxNanos, need);
     }
