@@ -18,6 +18,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.UUID;
 import java.util.function.Consumer;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -36,8 +37,8 @@ public final class ClusterClient {
   private static final Duration GET_TIME = Duration.ofSeconds(30);
   private static final Duration POST_TIME = Duration.ofHours(1);
 
-  /** Longer than a gateway waits for any one part of an export. */
   private static final Duration TRANSFER_TIME = Duration.ofMinutes(6);
+  private static final Duration PROBE_INTERVAL = Duration.ofMinutes(1);
 
   record Answer(int status, byte[] body) {
     /** Missing if the body is not JSON. */
@@ -124,10 +125,15 @@ public final class ClusterClient {
 
   /** Whether the node at this URL says that it has caught up. */
   public boolean isReady(String nodeUrl) {
+    return statusOfReady(nodeUrl) == 200;
+  }
+
+  /** Zero if there is no answer. */
+  private int statusOfReady(String nodeUrl) {
     try {
-      return call("GET", nodeUrl + "/ready", CONNECT_TIME).status() == 200;
+      return call("GET", nodeUrl + "/ready", CONNECT_TIME).status();
     } catch (IOException notListening) {
-      return false;
+      return 0;
     }
   }
 
@@ -138,26 +144,32 @@ public final class ClusterClient {
 
   private Answer send(String url, String type, byte[] body, Duration patience) throws NoAnswer {
     try {
-      return read(openWithBody(url, type, body, patience));
+      return read(post(open("POST", url, patience), type, body));
     } catch (IOException | IllegalArgumentException failure) {
       throw new NoAnswer(url, failure);
     }
   }
 
-  /** The body of a successful answer, which throws if it is cut short. */
-  InputStream stream(String url, String form, Consumer<String> onWarning) throws IOException {
+  /** An export from a gateway, which throws if it is cut short. */
+  InputStream export(
+      String gateway, String form, Optional<Duration> timeout, Consumer<String> onWarning)
+      throws IOException {
+    String url = gateway + "/api/v1/export";
+    String mark = UUID.randomUUID().toString();
+    var patience = new Patience(timeout, PROBE_INTERVAL, () -> statusOfReady(gateway) != 0);
     Answer refusal;
     try {
-      HttpURLConnection connection =
-          openWithBody(url, FORM, form.getBytes(StandardCharsets.UTF_8), TRANSFER_TIME);
-      if (connection.getResponseCode() == 200) {
+      HttpURLConnection connection = open("POST", url, Duration.ZERO);
+      connection.setRequestProperty(ReadApi.BREAK_MARK_HEADER, mark);
+      byte[] body = form.getBytes(StandardCharsets.UTF_8);
+      if (patience.await(() -> post(connection, FORM, body).getResponseCode()) == 200) {
         String warnings = connection.getHeaderField(ReadApi.WARNINGS_HEADER);
         if (warnings != null) {
           URLDecoder.decode(warnings, StandardCharsets.UTF_8).lines().forEach(onWarning);
         }
-        return connection.getInputStream();
+        return new ExportBody(connection.getInputStream(), mark, patience);
       }
-      refusal = read(connection);
+      refusal = patience.await(() -> read(connection));
     } catch (IOException | IllegalArgumentException failure) {
       throw new NoAnswer(url, failure);
     }
@@ -210,9 +222,8 @@ public final class ClusterClient {
     return connection;
   }
 
-  private HttpURLConnection openWithBody(String url, String type, byte[] body, Duration patience)
+  private static HttpURLConnection post(HttpURLConnection connection, String type, byte[] body)
       throws IOException {
-    HttpURLConnection connection = open("POST", url, patience);
     connection.setRequestProperty("Content-Type", type);
     connection.setDoOutput(true);
     try (OutputStream out = connection.getOutputStream()) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.BiPredicate;
 import tools.jackson.core.JacksonException;
@@ -57,7 +58,7 @@ record ShownPoints(ClusterClient client, String gateway) {
   private InputStream export(List<String> matches, long minNanos, long maxNanos)
       throws IOException {
     String form = form(matches, minNanos, maxNanos) + "&rollups=last";
-    return client.stream(gateway + "/api/v1/export", form, _ -> {});
+    return client.export(gateway, form, Optional.empty(), _ -> {});
   }
 
   static String form(List<String> matches, long minNanos, long maxNanos) {

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,10 @@ public record Settings(
   public static final String PRINT_JVM_OPTIONS = "--print-jvm-options";
 
   private static final String CONFIG = "--config";
+
+  /** Another command has each of these names for a setting, with another meaning. */
+  private static final Set<String> FLAGS_ONLY =
+      Set.of("export --lookback", "unflushed --regions", "move --to");
 
   /** Teaches a command our value types. Each prints as text that parses back to itself. */
   public static CommandLine registerTypes(CommandLine command) {
@@ -94,6 +99,9 @@ public record Settings(
       return null;
     }
     String name = option.longestName();
+    if (FLAGS_ONLY.contains(option.command().name() + " " + name)) {
+      return null;
+    }
     String value = environment.getOrDefault(variable(name), file.get(name.substring(2)));
     if (value == null) {
       return null;
