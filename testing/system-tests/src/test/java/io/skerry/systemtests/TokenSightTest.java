@@ -99,6 +99,17 @@ class TokenSightTest {
   }
 
   @Test
+  void statsTellNothingOfOtherDbs() throws Exception {
+    post(GRID, null, "/write?precision=s", "counted,who=grid v=1 1");
+    post(ROOT, "other", "/write?precision=s", "counted,who=other v=1 1");
+    String query = "/api/v1/query?stats=all&time=1&query=counted_v%7Bwho='other'%7D";
+    assertThat(post(ROOT, null, query, "").body()).contains("regions", "samples");
+    for (var answer : List.of(post(GRID, null, query, ""), post(ROOT, "grid", query, ""))) {
+      assertThat(answer.body()).contains("timings").doesNotContain("regions", "samples", "Steps");
+    }
+  }
+
+  @Test
   void aTokenSeesOnlyItsOwnTopQueries() throws Exception {
     String top = "/api/v1/status/top_queries?topN=1000";
     post(GRID, null, "/api/v1/query?query=of_grid", "");

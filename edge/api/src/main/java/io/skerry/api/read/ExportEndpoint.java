@@ -49,7 +49,7 @@ final class ExportEndpoint {
     parquetTurns = new ParquetTurns(queryMemoryBytes, Runtime.getRuntime().availableProcessors());
   }
 
-  void serve(Request request, ReadLimits limits, JsonResponse out) throws IOException {
+  void serve(Request request, JsonResponse out) throws IOException {
     Parameters parameters = request.parameters();
     boolean nanos = PointSelection.inNanos(parameters);
     String format = parameters.choice("format", "json", "csv", "parquet");
@@ -82,7 +82,7 @@ final class ExportEndpoint {
     }
     out.setContentType(ParquetRows.CONTENT_TYPE);
     parquetTurns.run(
-        limits,
+        request.limits(),
         request.budget(),
         () -> {
           try (QueryBudget memory = request.budget().newPart()) {

@@ -4,6 +4,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -41,6 +42,22 @@ abstract sealed class ParquetColumn {
       throws IOException {
     out.writePage(page, entries, rows, statistics, Encoding.RLE, Encoding.RLE, encoding);
     statistics = Statistics.createStats(descriptor.getPrimitiveType());
+  }
+
+  /** Widens the statistics to a text. The library would keep all of it, and only cut it at last. */
+  final void bound(Slice utf8) {
+    int length = Math.min(utf8.length(), 2 * ParquetFooter.STATISTICS_TEXT_BYTES);
+    while (length > 0
+        && length < utf8.length()
+        && (utf8.array()[utf8.offset() + length] & 0xC0) == 0x80) {
+      length--;
+    }
+    statistics.updateStats(Binary.fromReusedByteArray(utf8.array(), utf8.offset(), length));
+    if (length < utf8.length()) {
+      String start = new String(utf8.array(), utf8.offset(), length, StandardCharsets.UTF_8);
+      statistics.updateStats(
+          Binary.fromString(start + Character.toString(Character.MAX_CODE_POINT)));
+    }
   }
 
   static BytesInput bytesOf(ByteWriter bytes) {
@@ -127,8 +144,7 @@ abstract sealed class ParquetColumn {
       define(row, 1);
       plain.writeInt(utf8.length());
       plain.write(utf8);
-      statistics.updateStats(
-          Binary.fromReusedByteArray(utf8.array(), utf8.offset(), utf8.length()));
+      bound(utf8);
     }
 
     int bytes() {
@@ -217,8 +233,7 @@ abstract sealed class ParquetColumn {
       }
       pattern.writeByte(place);
       pattern.writeByte(place >>> Byte.SIZE);
-      statistics.updateStats(
-          Binary.fromReusedByteArray(utf8.array(), utf8.offset(), utf8.length()));
+      bound(utf8);
     }
 
     /** Adds rows with the texts that were named since the last call. */

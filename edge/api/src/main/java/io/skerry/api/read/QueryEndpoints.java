@@ -86,6 +86,11 @@ final class QueryEndpoints {
     out.raw(",\"execQueueTime\":").number(queuedNanos / 1e9);
     out.raw(",\"execTotalTime\":").number(elapsedNanos / 1e9);
     out.raw(",\"storeWaitTime\":").number(cost.storeNanos() / 1e9);
+    if (request.parameters().isConfined()) {
+      // What is opened, cached and read depends on what other dbs hold.
+      out.raw("}}");
+      return;
+    }
     out.raw("},\"samples\":{\"totalQueryableSamples\":").integer(cost.points());
     out.raw(",\"peakSamples\":").integer(request.budget().peakBytes() / SAMPLE_BYTES);
     out.raw("},\"regions\":").integer(cost.regions());

@@ -175,7 +175,7 @@ public final class ReadApi {
   private List<Route> readRoutes() {
 
     return List.of(
-        Route.getOrForm("/api/v1/export", Access.READ, export()),
+        route("export", exportEndpoint::serve),
         route("query", queryEndpoints::instant),
         route("query_range", queryEndpoints::range),
         Route.post("/api/v1/read", Access.READ, this::remoteRead)
@@ -204,15 +204,6 @@ public final class ReadApi {
         route("metadata", MetadataEndpoint::serve),
         // Skerry keeps none, so the true answer is empty.
         fixed("query_exemplars", "[]"));
-  }
-
-  private HttpHandler export() {
-    return exchange ->
-        handler(
-                "export",
-                (request, out) ->
-                    exportEndpoint.serve(request, ReadLimits.of(exchange, clusterSettings), out))
-            .handle(exchange);
   }
 
   private void remoteRead(HttpExchange exchange) {

@@ -141,6 +141,10 @@ final class Request implements AutoCloseable {
     this.subject = subject;
   }
 
+  ReadLimits limits() {
+    return limits;
+  }
+
   QueryBudget budget() {
     return budget;
   }
@@ -425,7 +429,7 @@ final class Request implements AutoCloseable {
 
   /** Ends the read with this error. For any thread. */
   void stop(QueryException.Kind kind, String reason) {
-    var cause = new QueryException(kind, reason);
+    QueryException cause = explain(new QueryException(kind, reason));
     stopCause = cause;
     budget.cancel();
     events.add(new Failure(cause));
