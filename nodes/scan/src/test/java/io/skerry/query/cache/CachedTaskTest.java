@@ -33,7 +33,7 @@ class CachedTaskTest {
     var changes = new ChangeLog();
     var first = new CachedRegion(task, 0, changes.now(0), budget, (_, _) -> {});
     first.onRead(1L << 40);
-    first.finish();
+    first.finish(true);
     for (long minute = 1; minute <= 20; minute++) {
       long nanos = TimeUnit.MINUTES.toNanos(minute);
       changes.record(changed -> changed.add(nanos, nanos));
