@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.skerry.bench.check.ExportReader;
+import io.skerry.systemtests.faults.PreviousRelease;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Programs;
 import java.io.IOException;
@@ -34,8 +35,26 @@ class PairCopiesTest {
   static void start() throws Exception {
     String saved = "src/test/resources/clusters/0.6.0/saved.tar.gz";
     Programs.run("tar", "-xzf", saved, "-C", dir.toString());
+    storeAReplacedPoint();
     cluster = LocalCluster.start(dir, "--small --auto-split off");
     assertThat(export("node_load{job='steady0',replica='b'}")).isNotEmpty();
+  }
+
+  /** 0.8.0 is the last release in which a replica's sample replaces a point without the label. */
+  private static void storeAReplacedPoint() throws Exception {
+    String release = PreviousRelease.launcher("0cf33f38");
+    try (var old = LocalCluster.startWith(release, dir, "--small --auto-split off")) {
+      cluster = old;
+      for (int value : List.of(1, 7)) {
+        String line =
+            "covered,job=j,zone=z v=%d %d000000000".formatted(value, START_SECONDS + 60L * value);
+        assertThat(cluster.write(line).statusCode()).isEqualTo(204);
+      }
+      cluster.client().post("/admin/flush");
+      write("covered", "a", 60 * 7, 8);
+      Programs.run(
+          release, "backup", "--to=" + dir.resolve("covering-backups"), "--url=" + cluster.url());
+    }
   }
 
   @AfterAll
@@ -101,15 +120,7 @@ class PairCopiesTest {
 
   @Test
   void noRestoreShowsWhatAnErasedReplicaHadOverwritten() throws Exception {
-    for (int value : List.of(1, 7)) {
-      String line =
-          "covered,job=j,zone=z v=%d %d000000000".formatted(value, START_SECONDS + 60L * value);
-      assertThat(cluster.write(line).statusCode()).isEqualTo(204);
-    }
-    cluster.client().post("/admin/flush");
-    write("covered", "a", 60 * 7, 8);
     String from = "--from=" + dir.resolve("covering-backups");
-    skerry("backup", from.replace("--from", "--to"));
     skerry("delete", "--yes", "--purge", "--match=covered_v{replica='a'}");
     delete("covered_v");
 

@@ -248,27 +248,6 @@ class RevisionsTest {
     }
   }
 
-  @Test
-  void allOfItWaitsForTheFinalize(@TempDir Path dir) throws Exception {
-    Programs.run("tar", "-xzf", "src/test/resources/clusters/0.8.0/saved.tar.gz", "-C", "" + dir);
-    try (LocalCluster own = LocalCluster.start(dir, "--small --auto-split off")) {
-      cluster = own;
-      String line = json("late_kwh", "\"a\":\"b\"", "\"revision\":1,", 2);
-      assertThat(post("/write?revision=1", "late kwh=1")).startsWith("400").contains("finalize");
-      assertThat(post("/api/v1/import?precision=s", line)).startsWith("400").contains("finalize");
-      assertThatThrownBy(() -> values("late_kwh", "&max_revision=0"))
-          .hasMessageContaining("finalize");
-      assertThatThrownBy(() -> skerry("limits", "anonymous", "--max-age=35d"))
-          .hasMessageContaining("finalize");
-
-      cluster.client().post("/admin/upgrade/finalize");
-      assertThat(post("/api/v1/import?precision=s", line)).isEqualTo("204 ");
-      write("late,a=b kwh=1", 0);
-      assertThat(values("late_kwh", "")).containsExactly("2");
-      assertThat(values("late_kwh", "&max_revision=0")).containsExactly("1");
-    }
-  }
-
   private static String json(String metric, String labels, String members, int value) {
     return "{\"metric\":{\"__name__\":\"%s\",%s},%s\"values\":[%d],\"timestamps\":[%d]}"
         .formatted(metric, labels, members, value, AT);

@@ -114,19 +114,19 @@ class SavedDirectoryTest {
                     "--listen=127.0.0.1:" + Programs.freePort(),
                     "--peer-listen=127.0.0.1:" + Programs.freePort()))
         .hasMessageContaining("skerry upgrade --stopped");
-    assertThat(Programs.run(raise)).contains("from format level 2 to 5", "HA pairs");
+    assertThat(Programs.run(raise)).contains("from format level 2 to 6", "HA pairs");
     assertThat(Programs.run(raise)).contains("opens the cluster as it is");
 
     try (LocalCluster cluster = LocalCluster.start(dir, "--small")) {
       assertThat(points(cluster)).containsExactlyInAnyOrderElementsOf(POINTS);
       String[] finish = {Programs.skerry(), "upgrade", "--finalize", "--url=" + cluster.url()};
-      assertThat(Programs.run(finish)).contains("level 6", "HA pairs");
+      assertThat(Programs.run(finish)).contains("level 7", "HA pairs");
       for (NodeProcess node : cluster.nodes()) {
         assertThat(cluster.dataDir().resolve("logs/" + node.id() + ".log"))
             .content()
-            .contains("format level is now 6");
+            .contains("format level is now 7");
       }
-      assertThat(Programs.run(finish)).contains("level 6").doesNotContain("HA pairs");
+      assertThat(Programs.run(finish)).contains("level 7").doesNotContain("HA pairs");
 
       // With no record of its level, the running cluster passes for one of the first.
       Files.move(store.resolve("formats/levels"), dir.resolve("levels"));

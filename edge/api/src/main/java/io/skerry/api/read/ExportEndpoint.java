@@ -120,17 +120,17 @@ final class ExportEndpoint {
     boolean withRollups = ExportedRollups.areCarried(request, filters, exact);
     if (withRollups) {
       ExportedRollups.announce(request, filters.getFirst(), out);
-      stream(request, linesOf(filters, exact, true, request), lines, out);
+      stream(request, linesOf(filters, exact, true), lines, out);
       ExportedRollups.conclude(out);
       return;
     } else if (!replicas.isNamedBy(filters)) {
-      stream(request, linesOf(filters, exact, false, request), lines, out);
+      stream(request, linesOf(filters, exact, false), lines, out);
       return;
     }
-    var older = linesOf(replicas.whereOrdinary(true, filters), exact, false, request);
+    var older = linesOf(replicas.whereOrdinary(true, filters), exact, false);
     boolean hasOlder = SeriesStoredTwice.findsAny(replicas.ofOrdinaryLabels(filters), request);
     List<ReadTask.Filter> rest = hasOlder ? replicas.whereOrdinary(false, filters) : filters;
-    var copies = linesOf(rest, exact, false, request);
+    var copies = linesOf(rest, exact, false);
     if (exact || !hasOlder || !SeriesStoredTwice.mayBeIn(all, request)) {
       if (hasOlder) {
         stream(request, older, lines, out);
@@ -159,7 +159,7 @@ final class ExportEndpoint {
    * could not be judged for skew again.
    */
   private static ReadTask linesOf(
-      List<ReadTask.Filter> filters, boolean exact, boolean withRollups, Request request) {
+      List<ReadTask.Filter> filters, boolean exact, boolean withRollups) {
     return new ReadTask.StreamPoints(
         exact ? ReplicaFilters.forImport(filters) : filters, false, false, exact, withRollups);
   }
