@@ -1,5 +1,6 @@
 package io.skerry.systemtests;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.bench.store.StoreClient;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,13 +74,18 @@ class SavedPairsTest {
           "/admin/retention?period=%ds&rollup=1h:100y&grace=1s&confirm=true&accept_clock=true"
               .formatted(Instant.now().getEpochSecond() - MIDDLE - 240 * HOUR);
       cluster.client().post(rule);
-      // An idle region would look at the rule only minutes later.
-      for (int meter = 0; meter < 20; meter++) {
-        assertThat(cluster.write("live,meter=" + meter + " v=1").statusCode()).isEqualTo(204);
-      }
-      cluster.client().post("/admin/flush");
       String raw = question("sum(count_over_time(pair_wh{replica='a'}[1h]))", 0, HOUR, HOUR);
-      Await.until("only the first half is rolled up", () -> ask(cluster, raw).size() == 1);
+      Await.until(
+          "only the first half is rolled up",
+          () -> {
+            // An idle region would look at the rule only minutes later.
+            cluster.write(
+                IntStream.range(0, 20)
+                    .mapToObj("live,meter=%d v=1\n"::formatted)
+                    .collect(joining()));
+            cluster.client().post("/admin/flush");
+            return ask(cluster, raw).size() == 1;
+          });
       check(cluster, EXACT, "the rollup");
       learn(cluster);
 

@@ -188,7 +188,7 @@ final class JoiningCursor implements SeriesCursor {
         return points.size() > 0;
       }
     }
-    return copies.rollups().isEmpty() || onlyUnmarked || givesNotes()
+    return (copies.rollups().isEmpty() || onlyUnmarked || givesNotes())
         ? load(copies, times -> join.joined(raw, times, onlyUnmarked))
         : load(copies, times -> join.joinedAsNoted(copies, raw, times));
   }

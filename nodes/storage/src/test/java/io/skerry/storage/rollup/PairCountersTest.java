@@ -94,7 +94,7 @@ final class PairCountersTest {
       if (minute != 62) {
         region.write("kwh", "m", "a", START + 60L * minute * SECOND, 10.0 * minute);
       }
-      region.write("kwh", "m", "b", START + 60L * minute * SECOND, 10.0 * minute);
+      region.write("kwh", "m", "b", START + (60L * minute - 6) * SECOND, 10.0 * minute - 1);
     }
     region.flush();
     region.write("kwh", "m", "", START + 61 * 60 * SECOND, 625.0);
@@ -107,7 +107,7 @@ final class PairCountersTest {
         Policy.KEEP_ALL.withPeriod(HOUR, RollupPeriods.after(HOUR, hourly)),
         START + 2 * HOUR + SECOND);
     assertThat(at(query, 90 * 60)).isEqualTo(1);
-    region.delete("m", START + 62 * 60 * SECOND, START + 62 * 60 * SECOND, false);
+    region.delete("m", START + 61 * 60 * SECOND + 1, START + 62 * 60 * SECOND, false);
     assertThat(at(query, 90 * 60)).isZero();
   }
 
