@@ -49,6 +49,7 @@ import io.skerry.controller.topics.TopicKeeper;
 import io.skerry.logclient.Log;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,11 +57,15 @@ import org.jspecify.annotations.Nullable;
  * deals with it, and at the end of the turn lets the parts act on what has changed.
  */
 final class ActiveController implements ControllerNode.Duty {
-  /** After this long without a commit, standbys get no answers, so one that can commit steps in. */
+  /**
+   * After this long without a commit, or without any answer from the log, standbys get no answers,
+   * so one that can commit steps in.
+   */
   private static final int STUCK_TICKS = 3 * Ticks.PER_SECOND;
 
   private final ControllerContext around;
   private final StateWriter writer;
+  private final EpochCheck epochCheck;
   private final Roster roster;
   private final RollCall rollCall;
   private final LogLinks logLinks;
@@ -94,8 +99,13 @@ final class ActiveController implements ControllerNode.Duty {
   private boolean actScheduled;
   private boolean stopped;
 
-  ActiveController(ControllerContext around, ControlState state, Log.ClaimResult.Won claim) {
+  ActiveController(
+      ControllerContext around,
+      ControlState state,
+      Log.ClaimResult.Won claim,
+      LongConsumer onEpochSeen) {
     this.around = around;
+    epochCheck = new EpochCheck(around, onEpochSeen);
     Feed routes = new Feed();
     writer = new StateWriter(around.context(), state, claim, around.settings().snapshotEvery());
     roster = new Roster(around, state, writer, routes, this::onChange);
@@ -206,6 +216,8 @@ final class ActiveController implements ControllerNode.Duty {
     }
     placer = null;
     roster.review();
+    epochCheck.tick(
+        roster.withRole(Role.LOG).stream().anyMatch(node -> node.down() && !node.forgotten));
     regionKeeper.tick();
     founding.tick();
     moves.tick();
@@ -252,6 +264,7 @@ final class ActiveController implements ControllerNode.Duty {
   @Override
   public void stop() {
     stopped = true;
+    epochCheck.stop();
     writer.close();
     settings.stop();
     retention.stop();
@@ -304,7 +317,8 @@ final class ActiveController implements ControllerNode.Duty {
     }
     boolean due =
         node.role() == Role.CONTROLLER
-            ? around.ticks().since(lastCommitAt) < STUCK_TICKS
+            ? Math.max(around.ticks().since(lastCommitAt), epochCheck.ticksUnanswered())
+                < STUCK_TICKS
             : !(heartbeat.status() instanceof NodeStatus.None)
                 || process.leaving
                 || process.acknowledgedVersion != process.reportsVersion;

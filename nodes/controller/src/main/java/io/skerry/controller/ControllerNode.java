@@ -31,9 +31,6 @@ import org.slf4j.LoggerFactory;
 public final class ControllerNode implements Node {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
 
-  /** A deposed controller that writes nothing, and that no node knows of, finds out this way. */
-  private static final int EPOCH_CHECK_TICKS = 5 * Ticks.PER_SECOND;
-
   /** What the process is doing. */
   sealed interface Duty permits Standby, ActiveController {
     void tick();
@@ -47,7 +44,6 @@ public final class ControllerNode implements Node {
   private final ControlState state = new ControlState();
   private final Metrics.Gauge activeGauge;
   private Duty duty;
-  private Log.Call epochCheck = () -> {};
 
   public ControllerNode(NodeContext context, ControllerSettings settings) {
     Ticks ticks = new Ticks();
@@ -102,19 +98,14 @@ public final class ControllerNode implements Node {
     if (active()) {
       around.storeAccess().tick();
     }
-    if (active() && around.ticks().every(EPOCH_CHECK_TICKS)) {
-      epochCheck.cancel();
-      epochCheck =
-          around.log().describe(around.cluster().controlRegion(), seen -> sawEpoch(seen.epoch()));
-    }
     around.link().setReady(ready());
   }
 
   private void activate(Log.ClaimResult.Won claim) {
     LOG.info("now the active controller, at epoch {}", claim.state().epoch());
     duty.stop();
-    around.liveness().doubtMassDeath();
-    duty = new ActiveController(around, state, claim);
+    around.liveness().doubtMassDeath(duty instanceof Standby standby ? standby.inTouchAt() : 0);
+    duty = new ActiveController(around, state, claim, this::sawEpoch);
     activeGauge.set(1);
   }
 

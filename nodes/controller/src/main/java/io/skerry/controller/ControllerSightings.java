@@ -4,9 +4,11 @@ import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.ControlMessage.Heartbeat;
 import io.skerry.controller.process.Ticks;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
-/** What the other nodes tell a standby of an active controller that it does not hear itself. */
+/** What the other nodes tell a standby of the active controller. */
 final class ControllerSightings {
   /** A node's word counts for this long, and one that starts has this long to join. */
   private static final int MEMORY_TICKS = 2 * Ticks.PER_SECOND;
@@ -14,6 +16,7 @@ final class ControllerSightings {
   private final Ticks ticks;
   private final long epoch;
   private final Map<String, Long> missingSince = new HashMap<>();
+  private final Set<String> joined = new HashSet<>();
   private long confirmedUntil;
   private long deniedUntil;
 
@@ -27,12 +30,27 @@ final class ControllerSightings {
       return;
     }
     String node = heartbeat.node().id();
+    if (heartbeat.session().epoch() >= epoch) {
+      joined.add(node);
+    } else {
+      joined.remove(node);
+    }
     if (heartbeat.connected() && heartbeat.session().epoch() >= epoch) {
       missingSince.remove(node);
       confirmedUntil = ticks.now() + MEMORY_TICKS;
     } else if (ticks.since(missingSince.computeIfAbsent(node, _ -> ticks.now())) > MEMORY_TICKS) {
       deniedUntil = ticks.now() + MEMORY_TICKS;
     }
+  }
+
+  boolean anyAreUnserved() {
+    return ticks.now() < deniedUntil;
+  }
+
+  /** Whether it has lost the controller. One that has yet to join may only wait for the store. */
+  boolean isUnserved(String node) {
+    Long since = missingSince.get(node);
+    return since != null && joined.contains(node) && ticks.since(since) > MEMORY_TICKS;
   }
 
   /** Whether every node that the standby hears is served, so that a takeover would help none. */

@@ -14,6 +14,7 @@ import io.skerry.logclient.Owner;
 import io.skerry.logclient.RegionState;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +42,9 @@ final class Standby implements ControllerNode.Duty {
   private @Nullable RegionState latest;
   private Log.@Nullable Call claim;
   private Log.ClaimResult.@Nullable Won won;
+  private Log.@Nullable Call lookUp;
   private long heardAt;
+  private long inTouchAt;
   private long heardEpoch;
   private int breaks;
   private ControllerSightings hearsay;
@@ -68,9 +71,15 @@ final class Standby implements ControllerNode.Duty {
   void onActiveHeard(long epoch) {
     if (latest == null || epoch >= latest.epoch()) {
       heardAt = around.ticks().now();
+      inTouchAt = heardAt;
       heardEpoch = epoch;
       breaks = 0;
     }
+  }
+
+  /** When it last heard an active controller. */
+  long inTouchAt() {
+    return inTouchAt;
   }
 
   void onHeartbeat(ControlMessage.Heartbeat heartbeat) {
@@ -126,6 +135,9 @@ final class Standby implements ControllerNode.Duty {
   @Override
   public void stop() {
     follower.stop();
+    if (lookUp != null) {
+      lookUp.cancel();
+    }
   }
 
   private void onCaughtUp(RegionState seen) {
@@ -147,13 +159,72 @@ final class Standby implements ControllerNode.Duty {
       return;
     }
     // An owner with this process's address is its predecessor.
-    if (!current.owned()
-        || current.owner().address().equals(around.context().self().address())
-        || seemsGone(current)) {
-      LOG.info("no controller answers for epoch {}; claiming the next", current.epoch());
-      int region = around.cluster().controlRegion();
-      claim = around.log().claim(region, current.epoch(), streamEvents, this::onClaimed);
+    if (!current.owned() || current.owner().address().equals(around.context().self().address())) {
+      claim(current);
+    } else if (lookUp == null && (hasFallenSilent(current) || isDueToGo(current))) {
+      long askedAt = around.ticks().now();
+      lookUp =
+          around
+              .log()
+              .describe(around.cluster().controlRegion(), seen -> onLookedUp(seen, askedAt));
     }
+  }
+
+  /**
+   * A claim cannot be withdrawn, so one that is sent into a cut would depose a healthy controller
+   * as the cut ends. A look-up goes first. If that was held up, the silence may have been this
+   * process's own, and it judges afresh as if it had just started.
+   */
+  private void onLookedUp(RegionState seen, long askedAt) {
+    lookUp = null;
+    RegionState current = Objects.requireNonNull(latest);
+    if (seen.epoch() > current.epoch()) {
+      follower.refresh();
+    } else if (around.ticks().since(askedAt) > UNHEARD_FACTOR * around.liveness().patience()) {
+      heardEpoch = 0;
+      onNewOwner(current);
+    } else if (claim == null && won == null && isDueToGo(current)) {
+      claim(current);
+    }
+  }
+
+  private void claim(RegionState current) {
+    LOG.info("no controller serves epoch {}; claiming the next", current.epoch());
+    int region = around.cluster().controlRegion();
+    claim = around.log().claim(region, current.epoch(), streamEvents, this::onClaimed);
+  }
+
+  private boolean hasFallenSilent(RegionState current) {
+    return heardEpoch >= current.epoch()
+        && around.ticks().since(heardAt) > around.liveness().patience();
+  }
+
+  private boolean isDueToGo(RegionState current) {
+    return seemsGone(current) || wouldServeMore();
+  }
+
+  /**
+   * Whether the active controller answers this one, but misses most storage nodes or gateways. Only
+   * a standby that hears most of both steps in, so the two cannot take turns.
+   */
+  private boolean wouldServeMore() {
+    return hearsay.anyAreUnserved()
+        && !around.link().controllerWantsRelief()
+        && !around.liveness().shortOfCpu()
+        && (isMostOf(Role.STORAGE, hearsay::isUnserved)
+            || isMostOf(Role.GATEWAY, hearsay::isUnserved))
+        && isMostOf(Role.STORAGE, _ -> true)
+        && isMostOf(Role.GATEWAY, _ -> true);
+  }
+
+  /** Whether this holds for most nodes of the role, of which only those that are heard count. */
+  private boolean isMostOf(Role role, Predicate<String> which) {
+    return state.nodes().stream()
+            .map(NodeRecord::info)
+            .filter(node -> node.role() == role && !state.forgotten(node.id()))
+            .mapToInt(node -> which.test(node.id()) && !around.liveness().quiet(node.id()) ? 1 : -1)
+            .sum()
+        > 0;
   }
 
   private boolean seemsGone(RegionState current) {

@@ -361,11 +361,14 @@ class FailoverTest {
 
     // It has heard one storage node throughout, and its link to the log is the first to come back.
     cluster.world.network().heal();
-    cluster.controllers.keySet().forEach(other -> cluster.world.network().cut(other, standby));
+    // It would depose no controller that still serves.
+    cluster.world.hosts(Role.CONTROLLER).stream()
+        .filter(other -> !other.id().equals(standby))
+        .forEach(SimHost::pause);
     for (int node = 2; node <= 8; node++) {
       cluster.world.network().cut("s" + node, standby);
     }
-    cluster.await("its claim", 2_000, cluster.controllers.get(standby)::active);
+    cluster.await("its claim", 8_000, cluster.controllers.get(standby)::active);
     cluster.run(2_000);
     cluster.world.network().heal();
     cluster.run(10_000);

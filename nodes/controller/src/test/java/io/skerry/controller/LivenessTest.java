@@ -44,7 +44,7 @@ final class LivenessTest {
   void aStandbyThatTakesOverAmidSilenceGivesEveryNodeTimeToBeHeard() {
     run(10, "m0", "m1", "m2");
     run(3 * Ticks.PER_SECOND);
-    liveness.doubtMassDeath();
+    liveness.doubtMassDeath(0);
     run(2, "m1", "m2");
     assertThat(nodes).allMatch(node -> liveness.alive(node.id()));
 

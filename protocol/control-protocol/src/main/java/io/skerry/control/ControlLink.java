@@ -120,6 +120,11 @@ public abstract class ControlLink {
     context.loop().post(this::heartbeatNow);
   }
 
+  /** Whether the active controller would have a standby that it misses take its place. */
+  public final boolean controllerWantsRelief() {
+    return controllerWantsRelief;
+  }
+
   /** Whether an active controller has been heard in the last 3 s. */
   public final boolean connected() {
     return active != null && silentBeats < BEATS_UNTIL_LOST;

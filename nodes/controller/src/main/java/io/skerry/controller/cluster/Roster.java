@@ -74,6 +74,7 @@ public final class Roster {
     for (Member member : members.values()) {
       if (member.forgotten) {
         member.presence = Presence.DOWN;
+        around.liveness().forget(member.id());
       } else if (!isSelf(member)) {
         around.liveness().expect(member.record.info());
         around.link().send(member.address(), new ControlMessage.Probe());
@@ -178,10 +179,11 @@ public final class Roster {
     onChange.accept(member);
   }
 
-  /** Leaves a node out of listings until it is heard from again. */
+  /** Leaves a node out of listings until it is heard from again, and then as a new one. */
   public void forget(Member member, Runnable onCommitted) {
     member.forgotten = true;
     member.process = null;
+    around.liveness().forget(member.id());
     writer.write(new Change.Forgotten(member.id()), onCommitted);
   }
 
@@ -309,8 +311,9 @@ public final class Roster {
     } else if (member.record.info().equals(node) && !member.forgotten) {
       return member;
     }
+    member.record =
+        member.record.withInfo(node).withDrained(member.record.drained() && !member.forgotten);
     member.forgotten = false;
-    member.record = member.record.withInfo(node);
     writer.write(member.record, () -> {});
     return member;
   }

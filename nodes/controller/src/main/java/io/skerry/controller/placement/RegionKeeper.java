@@ -28,6 +28,12 @@ public final class RegionKeeper {
   /** The least lull before giving up on the missing nodes of a cluster that is starting again. */
   private static final int GATHERING_LULL_TICKS = 3 * Ticks.PER_SECOND;
 
+  /**
+   * The lull grows with what each node would inherit, up to this. The missing ones may be starting
+   * on a busy store, which a failover of their regions would only keep from them.
+   */
+  private static final int GATHERING_LULL_TICKS_MAX = 30 * Ticks.PER_SECOND;
+
   /** How long after the first storage node a new controller waits for the other live ones. */
   private static final int JOINING_TICKS = Ticks.PER_SECOND;
 
@@ -112,29 +118,29 @@ public final class RegionKeeper {
 
   /** Looks at the storage nodes as a whole. Failover waits for this, so call it when one joins. */
   public void reviewGathering() {
-    boolean anyUp = false;
     anyHeard = false;
-    boolean allUp = true;
     boolean anyJoining = false;
+    int up = 0;
+    int missing = 0;
     for (Member node : roster.withRole(Role.STORAGE)) {
-      anyUp |= node.up();
       anyHeard |= node.up() && !around.liveness().quiet(node.id());
-      allUp &= node.up() || node.involved.isEmpty();
+      up += node.up() ? 1 : 0;
+      missing += node.up() || node.involved.isEmpty() ? 0 : 1;
       anyJoining |= !node.down() && !(node.up() && node.process != null && node.process.reported());
     }
 
     boolean joined = !anyJoining || ticksWithANodeUp == JOINING_TICKS;
-    long lull = Math.max(GATHERING_LULL_TICKS, Founding.lullTicks(around.cluster()));
+    long lull = Math.max(lullTicks(up, missing), Founding.lullTicks(around.cluster()));
     boolean noMoreAreComing =
         around.liveness().ticksSinceStorageArrived() > lull
             && (!hushed || ticksHeardSinceHush >= JOINING_TICKS);
-    if (!anyUp) {
+    if (up == 0) {
       ticksWithANodeUp = 0;
       gathering = true;
     } else if (!anyHeard) {
       hushed = true;
       gathering = true;
-    } else if (gathering && joined && (allUp || noMoreAreComing)) {
+    } else if (gathering && joined && (missing == 0 || noMoreAreComing)) {
       gathering = false;
       hushed = false;
       for (Member node : roster.withRole(Role.STORAGE)) {
@@ -144,6 +150,14 @@ public final class RegionKeeper {
       }
       retryWanting();
     }
+  }
+
+  /** The least with a third of the nodes missing, twice that with half, and so on. */
+  private static long lullTicks(int up, int missing) {
+    return Math.clamp(
+        2L * GATHERING_LULL_TICKS * missing / Math.max(1, up),
+        GATHERING_LULL_TICKS,
+        GATHERING_LULL_TICKS_MAX);
   }
 
   public void retryWanting() {

@@ -67,6 +67,9 @@ public final class Liveness {
     int breaks;
     boolean alive = true;
 
+    /** False for a node that is only expected. */
+    boolean everHeard;
+
     Pulse(NodeInfo node) {
       this.node = node;
     }
@@ -99,7 +102,7 @@ public final class Liveness {
   public void heard(NodeInfo node, long nowNanos) {
     machinesAndZones.forEach(places -> places.heard(node, nowNanos));
     Pulse pulse = pulses.get(node.id());
-    if (node.role() == Role.STORAGE && (pulse == null || !pulse.alive)) {
+    if (node.role() == Role.STORAGE && (pulse == null || !pulse.alive || !pulse.everHeard)) {
       onStorageArrived(node.id());
     }
     if (pulse == null) {
@@ -123,6 +126,7 @@ public final class Liveness {
     pulse.excusedUntil = 0;
     pulse.breaks = 0;
     pulse.alive = true;
+    pulse.everHeard = true;
   }
 
   private void onStorageArrived(String id) {
@@ -144,13 +148,20 @@ public final class Liveness {
    * claim got through with the first packets after that. So they get time to be heard again. One
    * that is dead and refuses connections is still found at once. The overdue count as lost: only
    * the silence of the others spares them, and that ends as the first of those are heard.
+   *
+   * @param inTouchAt when it last heard the active controller. Nodes that were lost well before
+   *     that say nothing of its own link
    */
-  public void doubtMassDeath() {
-    List<Pulse> lost =
+  public void doubtMassDeath(long inTouchAt) {
+    List<Pulse> recent =
         pulses.values().stream()
+            .filter(pulse -> pulse.alive || inTouchAt - pulse.heardAt <= patience())
+            .toList();
+    List<Pulse> lost =
+        recent.stream()
             .filter(pulse -> !pulse.alive || ticks.since(pulse.heardAt) > patience())
             .toList();
-    if (2 * lost.size() > pulses.size()) {
+    if (2 * lost.size() > recent.size()) {
       for (Pulse pulse : lost) {
         pulse.excusedUntil = ticks.now() + MASS_SILENCE_FACTOR * timeoutTicks;
         pulse.breaks = 0;
@@ -163,6 +174,16 @@ public final class Liveness {
   public void expect(NodeInfo node) {
     if (!pulses.containsKey(node.id())) {
       watch(node);
+    }
+  }
+
+  /** Drops all that is known of a node, unless it is alive. */
+  public void forget(String id) {
+    Pulse pulse = pulses.get(id);
+    if (pulse != null && !pulse.alive) {
+      pulses.remove(id);
+      byAddress.remove(pulse.node.address(), pulse);
+      arrived.remove(id);
     }
   }
 
