@@ -1,0 +1,13 @@
+# `format_query` refused `step()`
+
+Found by an independent test of the manual.
+
+**How it showed.** The queries of billing.md got 400.
+
+**Cause.** The tree had durations only as numbers.
+
+**Fix.** It keeps the text of a duration that has `step()` or `range()`.
+
+**Cost.** None. `parse_query` still refuses them, since its tree has numbers.
+
+**Test.** `PrinterTest` and `InAndOutTest`.

@@ -1,0 +1,13 @@
+# Functions kept `__type__` and `__unit__`
+
+Found by an independent test of clients and connectors.
+
+**How it showed.** `sum without (instance) (irate(…))` gave two series of 1 for one of 2.
+
+**Cause.** Only `__name__` was dropped.
+
+**Fix.** They go wherever the name does, and before an aggregation if the name is due to go.
+
+**Cost.** A look at a result's first labels. During an upgrade, a `group_left` join on a node of 0.9.0 can still keep them.
+
+**Test.** `DroppedTypesTest`.
