@@ -9,6 +9,7 @@ import io.skerry.testkit.Installed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.YearMonth;
@@ -52,7 +53,7 @@ class BillingPageTest {
           COMMANDS.matcher(page).results().map(each -> each.group(1)).collect(Collectors.joining());
       // This stops before the page corrects the estimate.
       assertThatThrownBy(
-              () -> Programs.run("bash", "-c", start + commands.replace("delta(", "increase(")))
+              () -> Programs.run("bash", "-c", start + commands.replace("'delta(", "'increase(")))
           .hasMessageContainingAll("meter=\"estimated\"", "use delta");
       assertThat(Programs.run("bash", "-c", start + commands))
           .doesNotContainIgnoringCase("warning");
@@ -60,9 +61,12 @@ class BillingPageTest {
       Map<String, Double> expected = new TreeMap<>();
       for (int month = 1; month <= 12; month++) {
         for (String meter :
-            List.of("steady", "estimated", "silent", "moved", "wrapped", "hourly")) {
+            List.of("steady", "estimated", "silent", "moved", "wrapped", "hourly", "back", "gap")) {
           expected.put(meter + " " + month, 10.0 * YearMonth.of(2026, month).lengthOfMonth());
         }
+        ZonedDateTime first = NEW_YEAR.withMonth(month).atStartOfDay(BERLIN);
+        expected.put(
+            "even " + month, (double) Duration.between(first, first.plusMonths(1)).toHours());
       }
       // Its last reading in March is at the end of the 20th, and its next in September.
       expected.keySet().removeIf(key -> key.matches("silent [4-8]"));
@@ -75,11 +79,16 @@ class BillingPageTest {
       assertThat(rows("by-meter.csv", 0)).isEqualTo(expected);
 
       expected.put("moved 7", 280.0);
+      // It is at another site from 10 February to 19 May, and each series counts by itself.
+      expected.put("back 2", 270.0);
+      expected.put("back 5", 190.0 + 10 * (151 - 40));
       assertThat(rows("unchecked.csv", 0)).isEqualTo(expected);
       assertThat(rows("falls.csv", 0)).isEqualTo(Map.of("estimated 1", 1.0, "wrapped 3", 1.0));
 
-      List.of("estimated 1", "wrapped 3", "moved 7").forEach(key -> expected.put(key, Double.NaN));
+      List.of("estimated 1", "wrapped 3", "moved 7", "silent 9", "back 2", "back 5")
+          .forEach(key -> expected.put(key, Double.NaN));
       assertThat(rows("bills.csv", 0)).isEqualTo(expected);
+      checkTariffs(expected);
 
       Map<String, Double> before = rows("before.csv", 1);
       // December 2025 has only the reading that ends it.
@@ -98,7 +107,7 @@ class BillingPageTest {
               plain -> assertThat(plain).contains("48151").doesNotContain("revision"),
               revised -> assertThat(revised).contains("48140", "\"revision\":1"));
       checkGaps();
-      checkTariffs();
+      checkOtherTariffs(start + commands.replace(">= 17 < 20", ">= 2 < 5"));
     }
   }
 
@@ -112,20 +121,37 @@ class BillingPageTest {
           .startsWith(NEW_YEAR.plusDays(lastDay.getValue() + 1))
           .hasSizeBetween(29, 30);
     }
-    assertThat(gaps).extracting(row -> row.get("meter")).containsOnly("silent", "moved");
+    assertThat(gaps).extracting(row -> row.get("meter")).containsOnly("silent", "moved", "back");
   }
 
-  private void checkTariffs() throws IOException {
+  /** The clocks change at an edge of this one. */
+  private void checkOtherTariffs(String commands) throws IOException, InterruptedException {
+    Programs.run(
+        "bash", "-c", commands.substring(0, commands.indexOf("-o peak.csv")) + "-o early.csv");
+    assertThat(rows("early.csv", 0)).containsEntry("even 3", 92.0).containsEntry("even 10", 94.0);
+  }
+
+  private void checkTariffs(Map<String, Double> bills) throws IOException {
     Map<String, Double> peak = new TreeMap<>();
     Map<String, Double> byTariff = new TreeMap<>();
+    bills.forEach(
+        (key, bill) -> {
+          // Daily readings cannot tell the hours apart.
+          peak.put(key, Double.NaN);
+          if (!key.matches("(steady|hourly) .*")) {
+            byTariff.merge(key.replaceAll("[a-z]", ""), bill, Double::sum);
+          }
+        });
     List<String> prices = new ArrayList<>();
     for (int month = 1; month <= 12; month++) {
       int days = YearMonth.of(2026, month).lengthOfMonth();
       String tariff = month < 7 ? "basic" : "night";
       peak.put("hourly " + month, 6.0 * days);
-      byTariff.put("night " + month, 10.0 * days);
-      byTariff.merge(tariff + " " + month, 10.0 * days, Double::sum);
-      prices.add("hourly,2026-%02d,night,%s".formatted(month, 36 * days / 10.0));
+      peak.put("gap " + month, month == 1 ? Double.NaN : 6.0 * days);
+      peak.put("even " + month, 3.0 * days);
+      byTariff.put("peak " + month, 10.0 * days);
+      byTariff.put(tariff + " " + month, 10.0 * days);
+      prices.add("hourly,2026-%02d,peak,%s".formatted(month, 36 * days / 10.0));
       prices.add("steady,2026-%02d,%s,%s".formatted(month, tariff, 3.0 * days));
     }
     assertThat(rows("peak.csv", 0)).isEqualTo(peak);
@@ -145,6 +171,7 @@ class BillingPageTest {
       int kwh = 48_000 + 10 * day;
       lines.append(line.formatted("steady", "s1", kwh));
       lines.append(line.formatted("estimated", "s2", day == 14 ? kwh + 11 : kwh));
+      lines.append(line.formatted("back", day > 40 && day < 140 ? "s8" : "s7", kwh));
       lines.append(line.formatted("wrapped", "s1", kwh % WRAP));
       lines.append(day > 79 && day < 250 ? "" : line.formatted("silent", "s3", kwh));
       lines.append(
@@ -153,9 +180,12 @@ class BillingPageTest {
     ZonedDateTime hour = NEW_YEAR.atStartOfDay(BERLIN).minusHours(1);
     for (int kwh = 0; hour.getYear() < 2027; hour = hour.plusHours(1)) {
       kwh += BY_HOUR.getOrDefault(hour.getHour(), 0);
-      lines.append(
-          "meter,meter=hourly,site=s6 kwh=%d %d000000000\n"
-              .formatted(kwh, hour.plusHours(1).toEpochSecond()));
+      long seconds = hour.plusHours(1).toEpochSecond();
+      String line = "meter,meter=%s,site=s6 kwh=%d " + seconds + "000000000\n";
+      lines.append(line.formatted("hourly", kwh)).append(line.formatted("even", seconds / 3600));
+      // Its silence ends within the peak hours.
+      boolean silent = hour.getDayOfYear() == 15 && hour.getHour() < 17;
+      lines.append(silent ? "" : line.formatted("gap", kwh));
     }
     return lines.toString();
   }

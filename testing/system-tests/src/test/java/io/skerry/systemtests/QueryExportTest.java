@@ -1,6 +1,7 @@
 package io.skerry.systemtests;
 
 import static io.skerry.systemtests.DuckDb.sql;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Programs;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -71,6 +73,72 @@ class QueryExportTest {
             .formatted(file);
     String counts = "%d|%<d|%d|".formatted(METERS, METERS - METERS / 1000);
     assertThat(sql(months)).containsExactly(counts + "1.0", counts + "2.0", counts + "3.0");
+  }
+
+  @Test
+  void aResultWithAGroupForEachMeterIsComputedInParts() throws Exception {
+    String latest = "topk by (meter) (1, ts_of_last_over_time(meter_kwh[step()] offset step()))";
+    String bills = "sum by (meter) (consumption(meter_kwh[step()]) and " + latest + ")";
+    Path file = export("parts.csv", MONTHS, "--query", bills, "--label-columns");
+    assertThat(Files.readAllLines(file).getFirst()).doesNotContain("site");
+    String months = "SELECT count(*), sum(value)::BIGINT FROM '%s' GROUP BY timestamp ORDER BY 2";
+    long sum = METERS * (METERS - 1L) / 2;
+    assertThat(sql(months.formatted(file)))
+        .containsExactly(METERS + "|" + sum, METERS + "|" + 2 * sum, METERS + "|" + 3 * sum);
+    assertThat(sql(months.formatted(export("total.csv", MONTHS, "--query=sum(" + bills + ")"))))
+        .containsExactly("1|" + sum, "1|" + 2 * sum, "1|" + 3 * sum);
+  }
+
+  @Test
+  void duckDbFindsTheWithheldBillsOfAParquetFile() throws Exception {
+    String query = "--query=ln(meter_kwh - 0.5)";
+    Path file =
+        export(
+            "nan.parquet",
+            new String[] {"--step=1d", "--timezone", ZONE},
+            query,
+            "--start=2026-03-01",
+            "--end=2026-03-01");
+    String count = "SELECT count(*) FROM '" + file + "' WHERE value %s 'NaN'";
+    assertThat(sql(count.formatted("="))).containsExactly("1");
+    assertThat(sql(count.formatted("<>"))).containsExactly("" + (METERS - 1));
+    // DuckDB 1.5 goes by these bounds alone.
+    String bounds =
+        "SELECT count(*) - count(stats_max_value) FROM parquet_metadata('%s') WHERE path_in_schema"
+            + " = 'value'";
+    assertThat(sql(bounds.formatted(file))).containsExactly("1");
+  }
+
+  @Test
+  void aJoinGivesEachSeriesOnceThoughALabelThatItDropsHasChanged() throws Exception {
+    var lines = new StringBuilder();
+    for (int point = 0; point < 2 * 3000; point++) {
+      String line = "%s,site=s1,meter=%d%s v=2 %d000000000\n";
+      long seconds = 1_767_222_000 + point % 2 * 10_800;
+      lines.append(line.formatted("load", point / 2, ",firmware=" + point % 2, seconds));
+      lines.append(line.formatted("cost", point / 2, "", seconds));
+    }
+    assertThat(cluster.write(lines.toString()).statusCode()).isEqualTo(204);
+    String join = "load_v * on (site, meter) cost_v";
+    String[] hours = {"--start=1767222000", "--end=1767232800", "--step=60"};
+    assertThat(Files.readAllLines(export("join.jsonl", hours, "--query", join))).hasSize(3000);
+    String range = "/api/v1/query_range?start=1767222000&end=1767232800&step=5&query=";
+    assertThat(cluster.client().get(range + URLEncoder.encode(join, UTF_8)).at("/data/result"))
+        .hasSize(3000);
+  }
+
+  @Test
+  void aFewSeriesWithATypeDoNotBreakOffAJoin() throws Exception {
+    var lines = new StringBuilder();
+    for (int meter = 0; meter < 20_000; meter++) {
+      String type = meter == 19_999 ? ",__type__=gauge" : "";
+      String line = "typed,site=s0,Meter=%05d%s %s 1767222000000000000\n";
+      lines.append(line.formatted(meter, type, "a=2")).append(line.formatted(meter, "", "b=4"));
+    }
+    assertThat(cluster.write(lines.toString()).statusCode()).isEqualTo(204);
+    String[] minutes = {"--start=1767222000", "--end=1767222240", "--step=5"};
+    assertThat(Files.readAllLines(export("typed.csv", minutes, "--query=typed_a / typed_b")))
+        .hasSize(1 + 49 * 20_000);
   }
 
   @Test

@@ -69,7 +69,10 @@ public enum Feature {
   /** A frame, and an entry, may have its keys packed. 0.9.0 would read neither. */
   PACKED_KEYS(7),
   /** The audit has each delete's request keys, and each db a share of the deletes that wait. */
-  AUDITED_REQUESTS(7);
+  AUDITED_REQUESTS(7),
+
+  /** A token can be barred from times up to a fixed one. A gateway of 0.9.0 would take them. */
+  CLOSED_TIMES(7);
 
   private final int level;
 

@@ -4,6 +4,7 @@ import io.skerry.api.read.ReadLimits;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.env.Loop;
+import io.skerry.base.format.Feature;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.SettingsLease;
 import io.skerry.control.admin.AdminReply;
@@ -20,6 +21,9 @@ import io.skerry.runtime.security.Access;
 import io.skerry.runtime.security.Caller;
 import io.skerry.runtime.security.Tokens;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -36,6 +40,7 @@ public final class LimitsApi {
   private static final String NONE = "none";
   private static final String CONCURRENT_QUERIES = "concurrent_queries";
   private static final String MAX_AGE = "max_age";
+  private static final String CLOSED_THROUGH = "closed_through";
   private static final int METRICS_SHOWN = 5;
   private static final Pattern COUNT = Pattern.compile("(\\d{1,12}(?:\\.\\d{1,6})?)([kKmM]?)");
 
@@ -52,9 +57,11 @@ public final class LimitsApi {
       long newSeriesLastHour,
       @Nullable Long newSeriesPerHour,
       @Nullable Long maxAgeMs,
+      @Nullable Long closedThroughMs,
       long refusedWritesLastHour,
       List<Growth> growing) {}
 
+  private final NodeContext context;
   private final Loop loop;
   private final GatewayLink link;
   private final Limiter limiter;
@@ -62,6 +69,7 @@ public final class LimitsApi {
 
   public LimitsApi(
       NodeContext context, GatewayLink link, Limiter limiter, Supplier<Tokens> tokens) {
+    this.context = context;
     loop = context.loop();
     this.link = link;
     this.limiter = limiter;
@@ -99,6 +107,11 @@ public final class LimitsApi {
       }
       changes.add(AdminRequest.Configure.of(setting, millis));
     }
+    String closed = exchange.parameter(CLOSED_THROUGH);
+    if (closed != null) {
+      var setting = Limit.closedThroughOf(token(exchange, tokens.get().writers(), "write"));
+      changes.add(AdminRequest.Configure.of(setting, closedThrough(closed)));
+    }
     addReadLimits(exchange, changes);
     String future = exchange.parameter("max_future");
     if (future != null && exchange.parameter("name") != null) {
@@ -109,9 +122,29 @@ public final class LimitsApi {
       throw new HttpException(
           400,
           "give max_future, or a token's name and points_per_second, new_series_per_hour, max_age,"
-              + " priority or concurrent_queries");
+              + " closed_through, priority or concurrent_queries");
     }
     return changes;
+  }
+
+  private long closedThrough(String text) {
+    if (text.equalsIgnoreCase(NONE)) {
+      return Limit.NONE;
+    } else if (!context.formats().has(Feature.CLOSED_TIMES)) {
+      throw new HttpException(400, Feature.CLOSED_TIMES.refusal(CLOSED_THROUGH));
+    }
+    Instant time;
+    try {
+      time = OffsetDateTime.parse(text.replace(' ', '+')).toInstant();
+    } catch (DateTimeParseException e) {
+      throw new HttpException(
+          400, CLOSED_THROUGH + " must be a time such as 2027-01-01T00:00:00+01:00, or none");
+    }
+    if (time.isBefore(Instant.EPOCH) || time.isAfter(Instant.ofEpochMilli(loop.wallMillis()))) {
+      throw new HttpException(
+          400, CLOSED_THROUGH + " must lie between 1970 and now, or live points would be refused");
+    }
+    return time.toEpochMilli();
   }
 
   private void addReadLimits(HttpExchange exchange, List<AdminRequest> changes) {
@@ -231,6 +264,7 @@ public final class LimitsApi {
         usage.newSeriesLastHour(),
         valueOf(Limit.NEW_SERIES_PER_HOUR.of(caller.name())),
         valueOf(Limit.maxAgeOf(caller.name())),
+        valueOf(Limit.closedThroughOf(caller.name())),
         usage.refusedWritesLastHour(),
         usage.growing().stream().limit(METRICS_SHOWN).toList());
   }

@@ -104,6 +104,10 @@ final class Evaluation implements AutoCloseable {
     if (!pushDown.joinsByKey() || !TypeLabels.stopped(failure)) {
       throw failure;
     }
+    avoidJoinsByKey();
+  }
+
+  void avoidJoinsByKey() {
     pushDown = pushDown.withoutJoinsByKey();
   }
 
@@ -203,7 +207,8 @@ final class Evaluation implements AutoCloseable {
     }
     all.series.addAll(((Result.Matrix) others).series());
     all.series.sort(Comparator.comparing(Result.Series::labels));
-    return new Answer(new Result.Matrix(all.series), query.notes(), Collections.emptyIterator());
+    var whole = new Result.Matrix(Result.Series.joinPieces(all.series));
+    return new Answer(whole, query.notes(), Collections.emptyIterator());
   }
 
   /**

@@ -69,7 +69,7 @@ final class QueryExport implements ExportEndpoint.Source {
               && (wholeSeries || any(query, Pipeline::joinsByKey))
               && findsTypeLabels(evaluation.taskOf(query));
       if (typed) {
-        evaluation.avoidOrThrow(TypeLabels.met());
+        evaluation.avoidJoinsByKey();
         query = evaluation.plan(scratch);
       }
       division = query.division().orElse(null);
@@ -84,14 +84,16 @@ final class QueryExport implements ExportEndpoint.Source {
         return;
       }
     }
-    boolean mayDivide = division != null && isStoredOnce && fitsWriter;
     try (evaluation) {
       Evaluation.Answer answer = queries.inTurn(request, evaluation);
       out.warnInHeader(answer.notes().warnings());
       computed = ((Result.Matrix) answer.result()).series();
     } catch (QueryException failure) {
-      boolean outgrown = request.budget().takeOutgrown() || QueryBudget.wasOutgrown(failure);
-      if (!outgrown || !isStoredOnce || (fitsWriter && !mayDivide)) {
+      boolean outgrown =
+          request.budget().takeOutgrown()
+              || QueryBudget.wasOutgrown(failure)
+              || Spool.wasFull(failure);
+      if (!outgrown || !isStoredOnce || (fitsWriter && division == null)) {
         throw failure;
       } else if (!fitsWriter) {
         throw QueryException.execution(

@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class Spool implements AutoCloseable {
   static final int BLOCK_BYTES = 32 << 10;
 
+  private static final String FULL =
+      " MiB of temporary space: select fewer series, aggregate, use a larger step, or raise"
+          + " --query-memory";
+
   private record Block(int bin, long position, int length) {}
 
   private final QueryBudget disk;
@@ -60,11 +64,13 @@ final class Spool implements AutoCloseable {
   private void reserve(Slice entry) {
     if (disk.reservedBytes() + entry.length() > disk.bytesMax()) {
       throw QueryException.execution(
-          ("the query needs more than its memory and %d MiB of temporary space: select fewer"
-                  + " series, aggregate, use a larger step, or raise --query-memory")
-              .formatted(disk.bytesMax() >> 20));
+          "the query needs more than its memory and " + (disk.bytesMax() >> 20) + FULL);
     }
     disk.reserve(entry.length());
+  }
+
+  static boolean wasFull(QueryException failure) {
+    return failure.getMessage().endsWith(FULL);
   }
 
   /** A bin's entries, in runs that are read as the stream is consumed. */

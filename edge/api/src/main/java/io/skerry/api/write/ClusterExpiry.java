@@ -33,6 +33,7 @@ final class ClusterExpiry {
    * @param rolledUp likewise. The last is of the rules in force
    * @param selecting all that can single a series out
    * @param maxAgeMillis of each token that has one
+   * @param closedThroughMillis likewise
    * @param takenOff the label that keys lose after they are parsed, or an empty text
    */
   private record Current(
@@ -44,15 +45,18 @@ final class ClusterExpiry {
       long ordinaryCutoff,
       long maxFutureMillis,
       Map<String, Long> maxAgeMillis,
+      Map<String, Long> closedThroughMillis,
       String token,
       String takenOff)
       implements Expiry {
     @Override
     public long oldest() {
       Long millis = maxAgeMillis.get(token);
-      return millis == null
-          ? Long.MIN_VALUE
-          : TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis() - millis);
+      Long closed = closedThroughMillis.get(token);
+      return TimeUnit.MILLISECONDS.toNanos(
+          Math.max(
+              millis == null ? Long.MIN_VALUE : System.currentTimeMillis() - millis,
+              closed == null ? Long.MIN_VALUE : closed + 1));
     }
 
     @Override
@@ -148,6 +152,7 @@ final class ClusterExpiry {
         now.ordinaryCutoff,
         now.maxFutureMillis,
         now.maxAgeMillis,
+        now.closedThroughMillis,
         token,
         takenOff);
   }
@@ -164,6 +169,7 @@ final class ClusterExpiry {
         now.all.stream().mapToLong(Cutoffs::ordinaryNanos).max().orElseThrow(),
         now.maxFutureMillis,
         now.maxAgeMillis,
+        now.closedThroughMillis,
         token,
         takenOff);
   }
@@ -200,6 +206,7 @@ final class ClusterExpiry {
             .orElseThrow(),
         settings.get(Limit.MAX_FUTURE),
         Limit.maxAges(settings),
+        Limit.closings(settings),
         "",
         "");
   }

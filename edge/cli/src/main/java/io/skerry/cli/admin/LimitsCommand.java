@@ -3,7 +3,9 @@ package io.skerry.cli.admin;
 import io.skerry.cli.options.TimeSpan;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.StringJoiner;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,6 +35,12 @@ public final class LimitsCommand extends AdminCommand {
   @Nullable String maxAge;
 
   @Option(
+      names = "--closed-through",
+      paramLabel = "TIME",
+      description = "Refuse its points up to this time, as in 2027-01-01T00:00:00+01:00, or none.")
+  @Nullable String closedThrough;
+
+  @Option(
       names = "--priority",
       paramLabel = "high|normal|low",
       description = "Whose reads go first. At normal, rules go before dashboards.")
@@ -57,6 +65,7 @@ public final class LimitsCommand extends AdminCommand {
     ClusterClient.addParameter(query, "points_per_second", points);
     ClusterClient.addParameter(query, "new_series_per_hour", newSeries);
     ClusterClient.addParameter(query, "max_age", maxAge);
+    ClusterClient.addParameter(query, "closed_through", closedThrough);
     ClusterClient.addParameter(query, "priority", priority);
     ClusterClient.addParameter(query, "concurrent_queries", concurrentQueries);
     ClusterClient.addParameter(query, "max_future", maxFuture);
@@ -70,24 +79,26 @@ public final class LimitsCommand extends AdminCommand {
                 limits.path("tokens"),
                 "name db points_last_minute points_per_second new_series_last_hour"
                     + " new_series_per_hour refused_writes_last_hour")
-            + describeMaxAges(limits.path("tokens"))
+            + describe(
+                limits.path("tokens"), "max_age", millis -> new TimeSpan(Duration.ofMillis(millis)))
+            + describe(limits.path("tokens"), "closed_through", Instant::ofEpochMilli)
             + growth(limits.path("tokens"))
             + "Reads by token. CONCURRENT_QUERIES is the limit on each gateway.\n"
             + Table.of("reader", limits.path("readers"), "name priority concurrent_queries")
             + describeMaxFuture(limits.path("max_future_ms")));
   }
 
-  private static String describeMaxAges(JsonNode tokens) {
+  private static String describe(JsonNode tokens, String limit, LongFunction<Object> ofMillis) {
     ArrayNode rows = JsonNodeFactory.instance.arrayNode();
     for (JsonNode token : tokens) {
-      if (token.path("max_age_ms").isNumber()) {
-        var age = new TimeSpan(Duration.ofMillis(token.path("max_age_ms").asLong()));
+      JsonNode millis = token.path(limit + "_ms");
+      if (millis.isNumber()) {
         rows.addObject()
             .put("name", token.path("name").asString(""))
-            .put("max_age", age.toString());
+            .put(limit, ofMillis.apply(millis.asLong()).toString());
       }
     }
-    return rows.isEmpty() ? "" : Table.of("token", rows, "name max_age");
+    return rows.isEmpty() ? "" : Table.of("token", rows, "name " + limit);
   }
 
   private static String describeMaxFuture(JsonNode millis) {

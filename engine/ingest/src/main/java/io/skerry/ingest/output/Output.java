@@ -227,7 +227,7 @@ public final class Output {
     } else if (nanos < oldest) {
       return rejected >= CAUSES_KEPT
           ? "too old"
-          : "%s at %s is too old, as this token's max_age allows times from %s"
+          : "%s at %s is too old, as this token's max_age or closed_through allows times from %s"
               .formatted(metric, Instant.EPOCH.plusNanos(nanos), Instant.EPOCH.plusNanos(oldest));
     }
     Expiry.Closed closed = cutoffs.closedAround(nanos, metric, key, offset, length);

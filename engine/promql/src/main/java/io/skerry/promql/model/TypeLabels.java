@@ -38,13 +38,8 @@ public final class TypeLabels {
 
   public static void refuseIn(SeriesKey key) {
     if (areIn(key.bytes(), key.offset(), key.offset() + key.length())) {
-      throw met();
+      throw QueryException.execution(MET);
     }
-  }
-
-  /** What such a join fails with. */
-  public static QueryException met() {
-    return QueryException.execution(MET);
   }
 
   public static boolean areIn(Labels labels) {

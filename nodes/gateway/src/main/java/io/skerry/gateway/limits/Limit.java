@@ -22,6 +22,8 @@ public enum Limit {
 
   private static final String MAX_AGE_PREFIX = "limit/age/";
 
+  private static final String CLOSED_PREFIX = "limit/closed/";
+
   final long periodNanos;
 
   Limit(Duration period) {
@@ -37,6 +39,17 @@ public enum Limit {
   public static Map<String, Long> maxAges(ClusterSettings settings) {
     return tokensWith(MAX_AGE_PREFIX, settings)
         .collect(Collectors.toMap(token -> token, token -> settings.get(maxAgeOf(token))));
+  }
+
+  /** The last millisecond at which a token may write no point. */
+  public static Setting<Long> closedThroughOf(String token) {
+    return Setting.of(CLOSED_PREFIX + token, Long.class, NONE);
+  }
+
+  /** The same for each token that has one. */
+  public static Map<String, Long> closings(ClusterSettings settings) {
+    return tokensWith(CLOSED_PREFIX, settings)
+        .collect(Collectors.toMap(token -> token, token -> settings.get(closedThroughOf(token))));
   }
 
   /** Its name in settings, metrics and the API. */
