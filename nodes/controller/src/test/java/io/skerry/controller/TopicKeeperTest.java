@@ -405,6 +405,18 @@ class TopicKeeperTest {
   }
 
   @Test
+  void withTwoZonesEveryTopicHasItsSecondReplicaInTheSameOne() {
+    cluster.world.host("c0").kill();
+    List.of("a2", "b2").forEach(this::addLogNode);
+    cluster.run(120_000);
+    assertThat(held("c0")).isZero();
+    assertThat(held("a1") + held("a2")).isIn(TOPICS, 2 * TOPICS);
+    int settled = steps;
+    cluster.run(60_000);
+    assertThat(steps).isEqualTo(settled);
+  }
+
+  @Test
   void aFullSpareIsPassedOverEvenForAWorseZone() {
     full.add("c7");
     addLogNode("c7");

@@ -29,6 +29,7 @@ public final class Topics {
   private final Map<String, Integer> replicaCounts = new HashMap<>();
   private final Map<String, Integer> leavingCounts = new HashMap<>();
   private final Map<String, Integer> leadCounts = new HashMap<>();
+  private final Map<String, String> zones = new HashMap<>();
   private final Set<String> joined = new HashSet<>();
   private final Set<String> down = new HashSet<>();
   private final Set<String> unheard = new HashSet<>();
@@ -58,6 +59,7 @@ public final class Topics {
     }
     for (Member node : roster.withRole(Role.LOG)) {
       joined.add(node.id());
+      zones.put(node.id(), node.zone());
       if (node.down()) {
         down.add(node.id());
       } else if (node.process == null || node.process.replicas.isEmpty()) {
@@ -184,6 +186,17 @@ public final class Topics {
     return voters.size() < ClusterSpec.REPLICAS
         ? Stream.concat(voters.stream(), learners(topic).stream()).toList()
         : voters;
+  }
+
+  /**
+   * How badly a node's zone suits a topic that has these other replicas; 0 if none is there. Where
+   * a zone must have two, it is best the one that has two of topic 0. Then that zone's loss stops
+   * every topic, as it would in any case, and the other's stops none.
+   */
+  public long crowding(List<Member> others, Member node) {
+    long beside = others.stream().filter(other -> other.zone().equals(node.zone())).count();
+    long ofTopicZero = replicas(0).stream().filter(id -> node.zone().equals(zones.get(id))).count();
+    return 2 * beside + (beside > 0 && ofTopicZero < 2 ? 1 : 0);
   }
 
   public List<String> learners(int topic) {

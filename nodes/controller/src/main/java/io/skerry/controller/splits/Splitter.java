@@ -332,9 +332,7 @@ public final class Splitter {
           Collections.min(
               candidates,
               Comparator.comparing(Member::cannotTakeReplica)
-                  .thenComparingLong(
-                      node ->
-                          chosen.stream().filter(other -> other.zone().equals(node.zone())).count())
+                  .thenComparingLong(node -> now.crowding(chosen, node))
                   .thenComparingInt(now::replicasOn)));
       candidates.remove(chosen.getLast());
     }

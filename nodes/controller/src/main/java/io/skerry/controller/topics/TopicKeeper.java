@@ -320,7 +320,7 @@ public final class TopicKeeper {
         .min(
             Comparator.comparing(Member::cannotTakeReplica)
                 .thenComparing(node -> silent.avoids(topic, node))
-                .thenComparingLong(node -> inZone(kept, node))
+                .thenComparingLong(node -> topics.crowding(kept, node))
                 .thenComparing(node -> node.pace.slow())
                 .thenComparing(node -> !topics.learners(topic).contains(node.id()))
                 .thenComparingInt(topics::replicasOn))
@@ -335,7 +335,7 @@ public final class TopicKeeper {
         || incoming.cannotTakeReplica()) {
       return false;
     }
-    long zoneGain = inZone(kept, outgoing) - inZone(kept, incoming);
+    long zoneGain = topics.crowding(kept, outgoing) - topics.crowding(kept, incoming);
     return zoneGain > 0
         || (zoneGain == 0
             && around.settings().balance()
