@@ -15,6 +15,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A topic with a dead voter: it goes on as a pair, and finds a third voter when it needs one. */
 class DemotionTest {
@@ -154,9 +155,33 @@ class DemotionTest {
     assertThat(cluster.leaderStatus(0).voters()).hasSize(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"good", "old", "empty"})
+  void nobodyIsDemotedWhileTheObjectStoreRefusesPuts(String disk) {
+    SimDisk.Image old = cluster.host(partner).disk().image();
+    world.store().failPuts(_ -> true);
+    world.network().isolate(third);
+    client.write(lease, 5, 100);
+    world.runFor(FIVE_SECONDS);
+    world.network().heal();
+    world.runFor(FIVE_SECONDS);
+    cluster.host(partner).losePower();
+    assertThat(timeOfAWrite()).isLessThan(FIVE_SECONDS);
+
+    world.store().failPuts(_ -> false);
+    switch (disk) {
+      case "old" -> cluster.host(partner).disk().restore(old);
+      case "empty" -> cluster.host(partner).disk().wipe();
+      default -> {}
+    }
+    cluster.start(partner);
+    cluster.awaitReady();
+    assertThat(client.takeOver(0).committed).isEqualTo(6);
+  }
+
   @Test
   void aDemotionThatWasNeverStoredIsCalledOff() {
-    world.store().failPuts(_ -> true);
+    world.store().failPuts(key -> key.startsWith("log/members/"));
     world.network().isolate(third);
     cluster.await("the demotion", () -> cluster.leaderStatus(0).voters().size() == 2);
     client.write(lease, 5, 100);

@@ -1,5 +1,6 @@
 package io.skerry.log.members;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.LostDisks;
@@ -56,6 +57,9 @@ public final class Directory {
   private RegionLayout layout;
   private RegionLayout wantedLayout;
   private int freshTicks;
+  private int writableTicks;
+  private int ticksSinceProbe = TICKS_BETWEEN_READS;
+  private boolean probing;
   private boolean known;
   private boolean wanted;
   private boolean urgent;
@@ -81,9 +85,36 @@ public final class Directory {
     return known;
   }
 
-  /** Whether the store has answered in the last two seconds, and not failed since. */
-  public boolean fresh() {
-    return freshTicks > 0 && !failing;
+  /**
+   * Whether the store has answered a reading and taken a put in the last two seconds, and not
+   * failed since. A full one does only the first. Asking has both tried again soon.
+   */
+  public boolean mayPublish() {
+    refresh();
+    if (!probing && ticksSinceProbe >= TICKS_BETWEEN_READS) {
+      probe();
+    }
+    return freshTicks > 0 && writableTicks > 0 && !failing;
+  }
+
+  private void probe() {
+    probing = true;
+    ticksSinceProbe = 0;
+    context
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> {
+              context.store().put(ObjectStore.PROBES + context.self().id(), Slice.of(new byte[1]));
+              return FRESH_TICKS;
+            },
+            this::onProbed,
+            _ -> onProbed(0));
+  }
+
+  private void onProbed(int trustedTicks) {
+    probing = false;
+    writableTicks = trustedTicks;
   }
 
   /** Whether it has for seconds tried in vain to read the store, or to change members there. */
@@ -190,6 +221,8 @@ public final class Directory {
   public void tick() {
     wanted |= ++ticksSinceRead >= TICKS_UNTIL_STALE;
     freshTicks = Math.max(0, freshTicks - 1);
+    writableTicks = Math.max(0, writableTicks - 1);
+    ticksSinceProbe = Math.min(TICKS_BETWEEN_READS, ticksSinceProbe + 1);
     ticksForRetry = Math.max(0, ticksForRetry - 1);
     ticksUnread = wanted || reading ? ticksUnread + 1 : 0;
     ticksUnpublished = !publishing.isEmpty() || ticksForRetry > 0 ? ticksUnpublished + 1 : 0;

@@ -170,13 +170,11 @@ final class Reconfiguration {
     }
   }
 
-  /** A pair gets its third voter back only through the object store, so that must be in reach. */
+  /** A pair gets its third voter back only through the object store, so that must take puts. */
   private boolean canDoWithout(Membership current, String voter) {
-    if (current.hasVacancy() || !allInSync(current.votersWithout(voter))) {
-      return false;
-    }
-    directory.refresh();
-    return directory.fresh();
+    return !current.hasVacancy()
+        && allInSync(current.votersWithout(voter))
+        && directory.mayPublish();
   }
 
   private boolean allInSync(List<String> members) {
