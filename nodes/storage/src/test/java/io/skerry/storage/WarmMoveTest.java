@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each of two regions has an old file and three recent ones. */
 class WarmMoveTest {
@@ -84,6 +86,20 @@ class WarmMoveTest {
     rig.world.store().failGets(key -> (storeAway |= isFile(key)));
 
     assertStays();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFollowerGetsFromItsLeaderTheFileThatTheStoreDidNotGive(boolean hangs) {
+    rig.order("s2", new RegionOrder.Follow(0));
+    rig.runMillis(1_000);
+    rig.world.store().failGets(key -> !hangs && isFile(key));
+    rig.world.store().delayGets(this::isFile, Duration.ofSeconds(hangs ? 30 : 0));
+    flushRecentFile(0, RECENT_FILES);
+    rig.runMillis(5_000);
+
+    var files = rig.node("s2").services().files();
+    assertThat(files.prefetchesForRules(rig.manifest(0).files())).isEmpty();
   }
 
   private void assertStays() {

@@ -29,14 +29,18 @@ public final class PeerCopies {
 
   /** One region's copying. It waits for the answer to the question of this id. */
   private static final class Transfer {
+    final Region region;
+    final long version;
     final Address source;
     final long sweepsBefore;
     final Deque<Cached> objects = new ArrayDeque<>();
     int offset;
     long id;
 
-    Transfer(Address source, long sweepsBefore) {
-      this.source = source;
+    Transfer(Region region, long sweepsBefore) {
+      this.region = region;
+      version = region.wantedCheckpoint().version();
+      source = region.known().owner().address();
       this.sweepsBefore = sweepsBefore;
     }
   }
@@ -75,7 +79,7 @@ public final class PeerCopies {
 
   private boolean wantsCopies(Region region) {
     return (region.role() instanceof Role.Following || region.role() instanceof Role.CatchingUp)
-        && region.awaitsStore()
+        && (region.awaitsStore() || region.lacksRecentFiles())
         && region.known().owned()
         && !region.known().owner().address().equals(services.context().self().address());
   }
@@ -85,11 +89,9 @@ public final class PeerCopies {
     while (transfer == null && !round.isEmpty()) {
       Region region = round.remove();
       if (wantsCopies(region)) {
-        Transfer next = new Transfer(region.known().owner().address(), kept.sweeps());
+        Transfer next = new Transfer(region, kept.sweeps());
         transfer = next;
-        channel.send(
-            next.source,
-            new CopyMessage.AskList(ask(next), region.id(), region.wantedCheckpoint().version()));
+        channel.send(next.source, new CopyMessage.AskList(ask(next), region.id(), next.version));
       }
     }
   }
@@ -112,7 +114,11 @@ public final class PeerCopies {
           when current != null && id == current.id -> {
         current.id = 0;
         objects.stream().filter(object -> kept.fits(object.bytes())).forEach(current.objects::add);
-        keepAndGoOn(current, Slice.EMPTY);
+        if (objects.isEmpty()) {
+          nextRegion();
+        } else {
+          keepAndGoOn(current, Slice.EMPTY);
+        }
       }
       case CopyMessage.Piece(long id, Slice bytes) when current != null && id == current.id -> {
         current.id = 0;
@@ -161,6 +167,9 @@ public final class PeerCopies {
                 current.source,
                 new CopyMessage.AskPiece(ask(current), current.objects.getFirst(), current.offset));
           } else if (current.equals(transfer)) {
+            if (current.objects.isEmpty()) {
+              current.region.onCopied(current.version);
+            }
             nextRegion();
           }
         });

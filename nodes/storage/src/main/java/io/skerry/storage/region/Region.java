@@ -409,6 +409,18 @@ public final class Region {
     warming = workers.warmer().forFollower(data);
   }
 
+  /** Whether it is followed here, and the store has not given all that rules would read. */
+  boolean lacksRecentFiles() {
+    return role instanceof Role.Following && warming != null && warming.isStalled();
+  }
+
+  /** The cache has all that the leader's had for that version of the manifest. */
+  void onCopied(long version) {
+    if (lacksRecentFiles() && data.checkpoint().version() == version) {
+      stopWarming();
+    }
+  }
+
   private void stopWarming() {
     if (warming != null) {
       warming.cancel();
