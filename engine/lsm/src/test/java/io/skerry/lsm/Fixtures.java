@@ -20,6 +20,7 @@ final class Fixtures {
   final Map<String, byte[]> diskFiles = new ConcurrentSkipListMap<>();
   final SimMetrics metrics = new SimMetrics();
   boolean diskFull;
+  long diskCapacity = Long.MAX_VALUE;
   final AtomicInteger diskOpens = new AtomicInteger();
   long nanosPerByte;
   long wallMillis = 1_800_000_000_000L;
@@ -90,7 +91,7 @@ final class Fixtures {
 
     @Override
     public long freeBytes() {
-      return diskFull ? 0 : Long.MAX_VALUE;
+      return diskFull ? 0 : diskCapacity - diskBytes();
     }
   }
 

@@ -39,6 +39,18 @@ final class SmallCacheTest {
   }
 
   @Test
+  void aCacheThatIsLargerThanItsDiskLeavesSomeOfThatFree() {
+    fixtures.diskCapacity = 4L * FILE_BYTES;
+    var gauge = fixtures.metrics.gauge("bytes", "Cached");
+    var cache = new DiskCache(fixtures.disk(), 16L * FILE_BYTES, gauge, () -> nanos);
+    for (int file = 0; file < 10; file++) {
+      cache.put("f" + file, 0, Slice.of(new byte[FILE_BYTES]));
+    }
+    assertThat(fixtures.diskBytes()).isEqualTo(3L * FILE_BYTES);
+    assertThat(cache.has("f9", 0, FILE_BYTES)).isTrue();
+  }
+
+  @Test
   void theyTakeTheRoomOfWhatIsUnreadForAnHour() {
     readAll();
     nanos += Duration.ofMinutes(61).toNanos();

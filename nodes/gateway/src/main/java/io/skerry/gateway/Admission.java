@@ -4,6 +4,7 @@ import io.skerry.base.Invariant;
 import io.skerry.gateway.Saturation.Unwanted;
 import io.skerry.rows.RoutedRows;
 import io.skerry.rows.Rows;
+import io.skerry.write.Room;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -429,8 +430,18 @@ final class Admission {
         || destinations.stalled[write.blocker]
         || peer.isUnconfirmed(write.blocker)) {
       return region + " is not taking writes at " + peer.address;
-    } else if (peer.closes(write.blocker)) {
-      return region + " " + Objects.requireNonNull(peer.limitOf(write.blocker)).closure().text();
+    }
+    Room.Closure closure =
+        peer.closes(write.blocker)
+            ? Objects.requireNonNull(peer.limitOf(write.blocker)).closure()
+            : Room.Closure.NONE;
+    if (peer.spillIsFull() && (closure == Room.Closure.NONE || closure == Room.Closure.MEMORY)) {
+      return "the storage node at "
+          + peer.address
+          + " has no room: its files wait for the object store, and --spill or its disk takes no"
+          + " more";
+    } else if (closure != Room.Closure.NONE) {
+      return region + " " + closure.text();
     } else if (write.heavy) {
       return region + " is over its share of memory, and this sender is among its heaviest";
     }

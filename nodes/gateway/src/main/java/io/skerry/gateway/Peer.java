@@ -153,6 +153,10 @@ final class Peer {
     return creditBytes - room.liveOnlyBytes();
   }
 
+  boolean spillIsFull() {
+    return room.spillIsFull();
+  }
+
   /** Whether any of its regions is unconfirmed or has a limit. */
   boolean restricts() {
     return restricts;

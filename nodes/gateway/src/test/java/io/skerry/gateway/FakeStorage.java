@@ -108,6 +108,10 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
     room = new Room(room.incarnation(), room.version() + 1, creditBytes, List.of(limits), 0);
   }
 
+  void fillSpill(Room.Limit... limits) {
+    room = new Room(room.incarnation(), room.version() + 1, 0, List.of(limits), 0, true);
+  }
+
   void keepForLiveWrites(long bytes) {
     room =
         new Room(room.incarnation(), room.version() + 1, room.creditBytes(), room.limits(), bytes);

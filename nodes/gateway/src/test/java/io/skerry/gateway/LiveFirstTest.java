@@ -51,6 +51,14 @@ class LiveFirstTest {
   }
 
   @Test
+  void aRefusalNamesAFullSpillAndNotTheMemoryThatItFills() {
+    node.fillSpill(Room.Limit.closing(0, Room.Closure.MEMORY));
+    rig.await(rig.writeMany(2, LARGE));
+    assertThat(((Refused) rig.await(rig.writeMany(0, LARGE))).cause())
+        .contains("has no room", "--spill");
+  }
+
+  @Test
   void backFillLeavesTheLastOfTheCreditAndNeverLandsAfterItsRefusal() {
     node.keepForLiveWrites(4 << 20);
     rig.await(rig.backFill(2, LARGE));

@@ -65,20 +65,29 @@ class SpillTest {
     assertThat(rig.metric("s1", "spills_total")).isZero();
   }
 
-  @Test
-  void theTimeLeftIsWhatAnOutageThenTakesToFillTheDisk() {
-    Rig rig = new Rig(6, 4, SETTINGS.withSpillBytes(6 * BUDGET));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theTimeLeftIsWhatAnOutageThenTakesToFillTheDisk(boolean diskIsSmaller) {
+    Rig rig = new Rig(6, 4, SETTINGS.withSpillBytes(diskIsSmaller ? 1_000 * BUDGET : 6 * BUDGET));
     int seconds = 0;
     while (seconds < 200) {
       writeForASecond(rig, seconds++);
     }
+    if (diskIsSmaller) {
+      SimDisk disk = rig.host("s1").disk();
+      disk.setCapacity(disk.usedBytes() + 7 * BUDGET);
+      while (seconds < 206) {
+        writeForASecond(rig, seconds++);
+      }
+    }
+    int before = seconds;
     long forecast = rig.node("s1").orders().backlog().secondsLeft();
     rig.world.store().setErrorChance(1);
     while (rig.node("s1").orders().backlog().secondsLeft() > 1) {
       writeForASecond(rig, seconds++);
     }
 
-    assertThat(forecast).isBetween((seconds - 200) * 3L / 4, (seconds - 200) * 3L / 2);
+    assertThat(forecast).isBetween((seconds - before) * 3L / 4, (seconds - before) * 3L / 2);
     assertThat(rig.node("s1").orders().backlog().spilledBytes()).isGreaterThan(5 * BUDGET);
     assertThat(rig.node("s1").orders().backlog().furthestBehind()).isEqualTo(2);
   }
@@ -111,7 +120,8 @@ class SpillTest {
     offer(rig, 4, 10);
 
     assertThat(refused).isPositive();
-    assertThat(rig.host("s1").disk().usedBytes()).isBetween(BUDGET, 2 * BUDGET);
+    assertThat(rig.host("s1").disk().usedBytes())
+        .isBetween(disk ? 2 * BUDGET : BUDGET, disk ? 3 * BUDGET * 7 / 8 : 2 * BUDGET);
     assertThat(rig.memory("s1").used()).isLessThan(BUDGET);
     assertThat(rig.read("s1", 0, false)).contains(rig.sender.written(0));
     mend(rig);
@@ -155,6 +165,23 @@ class SpillTest {
 
     assertThatThrownBy(() -> rig.read("s1", 0, false)).hasMessageContaining("this node's disk");
     rig.runMillis(2_000);
+    assertThat(rig.read("s1", 0, false)).contains(rig.sender.written(0));
+  }
+
+  @Test
+  void aSecondLossDoesNotStopWritesForLong() {
+    Rig rig = new Rig(6, 1, SETTINGS);
+    rig.world.store().failPuts(_ -> true);
+    for (int loss = 1; loss <= 2; loss++) {
+      offer(rig, 1, 3);
+      rig.host("s1").disk().lose(spilled(rig, "s1").getLast());
+      assertThatThrownBy(() -> rig.read("s1", 0, false)).hasMessageContaining("this node's disk");
+      rig.runMillis(3_000);
+    }
+    offer(rig, 1, 5);
+
+    assertThat(rig.metric("s1", "spills_lost_total")).isEqualTo(2);
+    assertThat(refused).isZero();
     assertThat(rig.read("s1", 0, false)).contains(rig.sender.written(0));
   }
 

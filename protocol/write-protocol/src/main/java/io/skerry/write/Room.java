@@ -17,11 +17,23 @@ import java.util.List;
  * @param version rises within an incarnation
  * @param limits the regions that are slowed or closed
  * @param liveOnlyBytes how much of the credit back-fill must leave. It may be more than there is
+ * @param spillIsFull whether only the object store can free the memory of flushed files
  */
 public record Room(
-    long incarnation, long version, long creditBytes, List<Limit> limits, long liveOnlyBytes) {
+    long incarnation,
+    long version,
+    long creditBytes,
+    List<Limit> limits,
+    long liveOnlyBytes,
+    boolean spillIsFull) {
   /** What a gateway assumes of a node that it has not heard from. */
   public static final Room INITIAL = new Room(0, 0, 256 << 10, List.of(), 0);
+
+  /** That of a node whose disk takes what the store does not. */
+  public Room(
+      long incarnation, long version, long creditBytes, List<Limit> limits, long liveOnlyBytes) {
+    this(incarnation, version, creditBytes, limits, liveOnlyBytes, false);
+  }
 
   /**
    * A region over its share of memory holds back its heavy senders, whatever the size of their

@@ -25,7 +25,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +50,9 @@ public final class DiskCache {
 
   /** A longer call could be taken for a disk that hangs. */
   private static final int CALL_BYTES_MAX = 1 << 20;
+
+  /** With less free than this, or than a sixteenth of its capacity, the cache stops growing. */
+  private static final long MARGIN_MAX = 64 << 20;
 
   /** No cached range of an object lies within another, so their ends ascend with their offsets. */
   private record Range(String object, long offset, int length) {
@@ -141,8 +143,14 @@ public final class DiskCache {
       return;
     }
     reserve(range).forEach(this::delete);
+    long freeBytes;
     try {
-      calls.call(() -> writeFile(range.fileName(), 0, content));
+      freeBytes =
+          calls.call(
+              () -> {
+                int _ = writeFile(range.fileName(), 0, content);
+                return disk.freeBytes();
+              });
     } catch (IOException e) {
       LOG.debug("cannot write {} to the disk cache", range, e);
       writable = false;
@@ -151,6 +159,9 @@ public final class DiskCache {
       return;
     }
     writable = true;
+    if (freeBytes < Math.min(MARGIN_MAX, capacityBytes / 16)) {
+      evict(charge(range)).forEach(this::delete);
+    }
     publish(range).forEach(this::delete);
   }
 
@@ -183,6 +194,11 @@ public final class DiskCache {
       room += charge(used.getKey());
     }
     return room >= bytes;
+  }
+
+  /** Blocks. */
+  long freeBytes() throws IOException {
+    return calls.call(disk::freeBytes);
   }
 
   long capacityBytes() {
@@ -222,15 +238,10 @@ public final class DiskCache {
   /**
    * Writes a file that is no part of the cache. It is named like one that is out of order, so that
    * the next process deletes it, whatever its release.
-   *
-   * @param onRoom hears how much more would fit afterwards
    */
-  void writeApart(String name, Slice content, long spareBytes, LongConsumer onRoom)
-      throws IOException {
+  void writeApart(String name, Slice content, long spareBytes) throws IOException {
     loadOnce();
-    long freeBytes = calls.call(disk::freeBytes);
-    onRoom.accept(freeBytes - spareBytes - content.length());
-    if (freeBytes < spareBytes + content.length()) {
+    if (freeBytes() < spareBytes + content.length()) {
       throw new IOException("the disk is nearly full");
     }
     apart.add(PREFIX + name);
@@ -339,8 +350,14 @@ public final class DiskCache {
   /** Charges for a range, and returns those that make way for it. */
   private synchronized List<Range> reserve(Range range) {
     account(charge(range));
+    return evict(usedBytes - capacityBytes);
+  }
+
+  /** Withdraws the least recently used ranges that are charged so much. */
+  private synchronized List<Range> evict(long bytes) {
+    long keptBytes = usedBytes - bytes;
     List<Range> evicted = new ArrayList<>();
-    while (usedBytes > capacityBytes && !byUse.isEmpty()) {
+    while (usedBytes > keptBytes && !byUse.isEmpty()) {
       evicted.add(byUse.firstEntry().getKey());
       withdraw(evicted.getLast());
     }

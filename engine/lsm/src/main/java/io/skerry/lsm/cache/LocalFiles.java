@@ -56,7 +56,6 @@ public final class LocalFiles {
   private final Map<String, Content> files = new ConcurrentHashMap<>();
   private final AtomicLong count = new AtomicLong();
   private volatile Consumer<String> onLost = _ -> {};
-  private volatile long roomBytes = Long.MAX_VALUE;
 
   public LocalFiles(DiskCache disk, LongSupplier clockNanos) {
     this.disk = disk;
@@ -92,13 +91,13 @@ public final class LocalFiles {
     Content file = contentOf(name);
     Slice bytes = Objects.requireNonNull(file.inHeap);
     file.checksum = Bytes.crc32c(bytes.array(), bytes.offset(), bytes.length());
-    disk.writeApart(file.nameOnDisk, bytes, spareBytes, room -> roomBytes = room);
+    disk.writeApart(file.nameOnDisk, bytes, spareBytes);
     file.inHeap = null;
   }
 
-  /** How much more the disk had room for when a file was last to move there. */
-  public long roomBytes() {
-    return roomBytes;
+  /** Blocks. What is free on the disk. */
+  public long freeBytes() throws IOException {
+    return disk.freeBytes();
   }
 
   /** Blocks if the file is on the disk. Later reads of it fail. */

@@ -9,6 +9,7 @@ import io.skerry.logclient.Log;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.logclient.Recipient;
 import io.skerry.storage.services.MemoryBudget;
+import io.skerry.storage.services.Spiller;
 import io.skerry.write.DeadlineClock;
 import io.skerry.write.NumberAnswer;
 import io.skerry.write.PartEntry;
@@ -135,6 +136,7 @@ public final class Gateways {
   private final NodeContext context;
   private final DeadlineClock clock;
   private final MemoryBudget memory;
+  private final Spiller spiller;
   private final Log log;
   private final Network.Channel<WriteMessage> channel;
   private final Map<Integer, Session> bySlot = new HashMap<>();
@@ -154,10 +156,15 @@ public final class Gateways {
   private boolean anyDistrusts;
 
   public Gateways(
-      NodeContext context, MemoryBudget memory, Log log, Network.Channel<WriteMessage> channel) {
+      NodeContext context,
+      MemoryBudget memory,
+      Spiller spiller,
+      Log log,
+      Network.Channel<WriteMessage> channel) {
     this.context = context;
     clock = new DeadlineClock(context);
     this.memory = memory;
+    this.spiller = spiller;
     this.log = log;
     this.channel = channel;
   }
@@ -281,7 +288,13 @@ public final class Gateways {
 
   private void reply() {
     Room room =
-        new Room(context.incarnation(), ++roomVersion, creditBytes(), limits, liveOnlyBytes());
+        new Room(
+            context.incarnation(),
+            ++roomVersion,
+            creditBytes(),
+            limits,
+            liveOnlyBytes(),
+            spiller.isFull());
     // A flush may make room again before the next update, which must then tell of it.
     creditOpen &= room.creditBytes() > 0;
     backFillOpen &= room.creditBytes() > room.liveOnlyBytes();

@@ -57,6 +57,7 @@ public final class WriteService {
         new Gateways(
             context,
             services.memory(),
+            services.spiller(),
             log,
             context.network().open(WriteMessage.PROTOCOL, this::receive));
   }

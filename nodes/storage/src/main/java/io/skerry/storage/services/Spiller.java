@@ -32,11 +32,22 @@ public final class Spiller {
   private static final Logger LOG = LoggerFactory.getLogger(Spiller.class);
   private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
 
-  /** For a disk that has damaged a file twice running, or each replay could end in another. */
-  private static final Duration DISTRUST = Duration.ofMinutes(1);
+  /**
+   * A disk that keeps damaging files rests, or each replay could end in another. Writes soon fill
+   * the buffer meanwhile, so the rest is this short at first, and doubles with each further loss.
+   */
+  private static final Duration FIRST_DISTRUST = Duration.ofSeconds(1);
 
-  /** This share of the budget is left free on the disk, which the cache or a log may also use. */
+  private static final int DISTRUST_DOUBLINGS_MAX = 6;
+  private static final Duration LOSS_MEMORY = Duration.ofMinutes(2);
+
+  /**
+   * This share of the budget, or of the disk's room if that is less, is left free for the cache or
+   * a log.
+   */
   private static final int SPARE_DIVISOR = 8;
+
+  private static final Duration MEASURE_EVERY = Duration.ofSeconds(5);
 
   private final Loop loop;
   private final FileStore store;
@@ -58,7 +69,15 @@ public final class Spiller {
 
   private Runnable onLoss = () -> {};
   private long heapBytes;
-  private long diskBytes;
+
+  /** Only the loop changes it. */
+  private volatile long diskBytes;
+
+  /** What was free on the disk, or taken by spilled files, when it was last measured. */
+  private volatile long diskRoomBytes = Long.MAX_VALUE;
+
+  private boolean measuring;
+  private int lossesInARow;
   private long count;
   private long flushedBytes;
   private long lossNanos;
@@ -76,6 +95,28 @@ public final class Spiller {
     flushRate = new MeanRate(loop.nowNanos());
     metrics.spillLimitBytes.set((double) limitBytes);
     store.local().onLost(name -> loop.post(() -> onLost(name)));
+    loop.post(this::measure);
+    loop.every(MEASURE_EVERY, this::measure);
+  }
+
+  private void measure() {
+    if (measuring) {
+      return;
+    }
+    measuring = true;
+    loop.offload(Loop.Pool.FLUSH, this::spareBytes, _ -> measuring = false, _ -> measuring = false);
+  }
+
+  /** Blocks. Measures the disk, and says how much of it must stay free. */
+  private long spareBytes() throws IOException {
+    long freeBytes = store.local().freeBytes();
+    long roomBytes = freeBytes + Math.min(diskBytes, Long.MAX_VALUE - freeBytes);
+    diskRoomBytes = roomBytes;
+    return spareOf(roomBytes);
+  }
+
+  private long spareOf(long roomBytes) {
+    return Math.min(limitBytes, roomBytes) / SPARE_DIVISOR;
   }
 
   /** The listener must have each region that needs a lost file go back to its checkpoint. */
@@ -112,18 +153,16 @@ public final class Spiller {
     return diskBytes;
   }
 
-  /** See {@link NodeStatus#secondsLeft}. The disk's own room is known only while files spill. */
+  /** See {@link NodeStatus#secondsLeft}. */
   public long secondsLeft() {
-    long roomBytes = limitBytes - diskBytes - heapBytes;
-    if (diskBytes > 0 || isFull()) {
-      roomBytes = Math.min(roomBytes, store.local().roomBytes());
-    }
+    long measured = diskRoomBytes;
+    long roomBytes = Math.min(limitBytes, measured - spareOf(measured)) - diskBytes - heapBytes;
     return NodeStatus.secondsLeft(roomBytes, flushRate.perSecond(flushedBytes, loop.nowNanos()));
   }
 
   /** Blocks. For any thread. */
   public FileInfo spill(FileInfo file) throws IOException {
-    store.local().moveToDisk(file.name(), limitBytes / SPARE_DIVISOR);
+    store.local().moveToDisk(file.name(), spareBytes());
     return file;
   }
 
@@ -267,8 +306,9 @@ public final class Spiller {
   }
 
   private void addToDisk(long bytes) {
-    diskBytes += bytes;
-    metrics.spilledBytes.set((double) diskBytes);
+    long sum = diskBytes + bytes;
+    diskBytes = sum;
+    metrics.spilledBytes.set((double) sum);
   }
 
   private void rest(Duration period) {
@@ -287,11 +327,13 @@ public final class Spiller {
       return;
     }
     metrics.spillsLost.increment();
-    if (!presentAtLoss.isEmpty()
-        && !presentAtLoss.contains(name)
-        && loop.nowNanos() - lossNanos < DISTRUST.toNanos()) {
-      LOG.warn("the disk keeps losing spilled files, and gets none for {} s", DISTRUST.toSeconds());
-      rest(DISTRUST);
+    if (presentAtLoss.isEmpty() || loop.nowNanos() - lossNanos >= LOSS_MEMORY.toNanos()) {
+      lossesInARow = 0;
+    } else if (!presentAtLoss.contains(name)) {
+      Duration distrust =
+          FIRST_DISTRUST.multipliedBy(1L << Math.min(lossesInARow++, DISTRUST_DOUBLINGS_MAX));
+      LOG.warn("the disk keeps losing spilled files, and gets none for {} s", distrust.toSeconds());
+      rest(distrust);
     }
     presentAtLoss = List.copyOf(files.keySet());
     lossNanos = loop.nowNanos();
