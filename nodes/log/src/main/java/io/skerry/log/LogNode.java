@@ -1,5 +1,6 @@
 package io.skerry.log;
 
+import io.skerry.base.cluster.DeferredStart;
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeInfo;
@@ -66,6 +67,7 @@ public final class LogNode implements Node {
     link.onWipe(this::wipe, replicas::commits);
     gauges = new TopicGauges(context.metrics());
     context.loop().every(Duration.ofMillis(Replica.TICK_MILLIS), this::tick);
+    DeferredStart.answerFor(context);
     directory.refresh();
     load = new DiskLoad(context, settings, directory, peers, this::start);
     load.begin();

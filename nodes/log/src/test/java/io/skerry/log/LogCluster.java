@@ -6,6 +6,7 @@ import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.TopicStatus;
 import io.skerry.log.members.StoredMembership;
+import io.skerry.log.store.DiskProof;
 import io.skerry.log.store.LogSettings;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
@@ -46,7 +47,7 @@ final class LogCluster {
   }
 
   void add(String id) {
-    world.addHost(Role.LOG, id);
+    world.addHost(Role.LOG, id).noteAttempts(DiskProof::noteAttempt);
     start(id);
   }
 

@@ -40,6 +40,43 @@ class RejoinTest {
   }
 
   @Test
+  void startsThatWereCutShortDoNotSpendTheMarker() throws IOException {
+    writeWithoutThird();
+    cluster.host(partner).kill();
+    for (boolean stored : List.of(true, false, true, true)) {
+      cluster.host(partner).failToStart(stored);
+    }
+    cluster.start(partner);
+    cluster.host(partner).kill();
+    cluster.start(partner);
+    world.network().heal();
+
+    assertThat(client.takeOver(0).committed).isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "empty", "clone"})
+  void aStartThatWasCutShortProvesNoOtherDisk(String disk) throws IOException {
+    SimDisk.Image old = writeWithoutThird();
+    SimHost host = cluster.host(partner);
+    host.kill();
+    host.failToStart(true);
+    switch (disk) {
+      case "old" -> host.disk().restore(old);
+      case "empty" -> host.disk().restore(new SimDisk.Image(Map.of()));
+      default -> {
+        SimHost original = host.replaceMachine();
+        host.disk().restore(original.disk().image());
+      }
+    }
+    host.failToStart(true);
+    world.network().heal();
+    cluster.start(partner);
+
+    assertWaitsForTheDeadOne();
+  }
+
+  @Test
   void twoOfThreeThatCrashedTogetherGoOn() {
     writeWithoutThird();
     List.of(partner, third).forEach(id -> cluster.host(id).kill());
@@ -92,10 +129,14 @@ class RejoinTest {
   }
 
   /** Its disk and its marker agree, and both are old. */
-  @Test
-  void aMachineThatTheNodeHasLeftAndComesBackToWaits() {
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "stored", "unstored"})
+  void aMachineThatTheNodeHasLeftAndComesBackToWaits(String failedStart) throws IOException {
     client.write(lease, 3, 100);
     cluster.host(partner).kill();
+    if (!failedStart.equals("none")) {
+      cluster.host(partner).failToStart(failedStart.equals("stored"));
+    }
     SimHost first = cluster.host(partner).replaceMachine();
     cluster.host(partner).disk().restore(first.disk().image());
     cluster.start(partner);

@@ -323,12 +323,10 @@ public final class SimDisk {
     @Override
     public Marker takeMarker() {
       process.beforeBlockingCall();
-      Slice left = marker;
-      marker = Slice.EMPTY;
       return new Marker() {
         @Override
-        public Slice inherited() {
-          return left;
+        public Slice content() {
+          return marker;
         }
 
         @Override

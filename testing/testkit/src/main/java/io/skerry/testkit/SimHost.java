@@ -10,6 +10,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.env.Address;
+import io.skerry.base.env.Disk;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.Levels;
 import java.io.IOException;
@@ -36,6 +37,7 @@ public final class SimHost {
   private NodeInfo info;
   private SimDisk disk;
   private @Nullable SimProcess process;
+  private AttemptNote attemptNote = (_, _, _) -> {};
   private boolean powered = true;
   private int callsUntilPowerLoss;
   private long token;
@@ -59,6 +61,7 @@ public final class SimHost {
     SimHost old = new SimHost(world, info, store);
     SimDisk empty = old.disk;
     old.disk = disk;
+    old.attemptNote = attemptNote;
     old.powered = powered;
     old.process = process;
     if (process != null) {
@@ -153,6 +156,30 @@ public final class SimHost {
     return start(Optional.of(last), own, main);
   }
 
+  /** What a node's role does just before a start takes its number. */
+  @FunctionalInterface
+  public interface AttemptNote {
+    void write(Disk disk, Incarnation start, ObjectStore store) throws IOException;
+  }
+
+  /** A start that ends as it takes its number, whether or not the store gets that put. */
+  public void failToStart(boolean stored) throws IOException {
+    Invariant.check(process == null, "a host runs one process");
+    LOG.info("FAILED START {}", id());
+    Disk opened = disk.openFor(new SimProcess(world, this));
+    var _ =
+        NodeDirectory.register(
+            stored ? store : store.copy(),
+            info,
+            world.random().nextLong(1, Long.MAX_VALUE),
+            start -> attemptNote.write(opened, start, store));
+  }
+
+  /** Has every later start through the store leave this note. */
+  public void noteAttempts(AttemptNote note) {
+    attemptNote = note;
+  }
+
   private <N> N start(Optional<LastStart> last, SimStore own, Function<NodeContext, N> main) {
     Invariant.check(process == null, "a host runs one process");
     LOG.info("START {}{}", id(), last.isPresent() ? " without the store" : "");
@@ -166,7 +193,7 @@ public final class SimHost {
         last.map(
             from -> new DeferredStart(from, token, client.latePuts(), new Steps(started, client)));
     Incarnation incarnation =
-        deferred.map(DeferredStart::incarnation).orElseGet(() -> register(token));
+        deferred.map(DeferredStart::incarnation).orElseGet(() -> register(token, started));
     ObjectStore objects = deferred.map(DeferredStart::store).orElse(client);
     IdentityCheck check =
         new IdentityCheck(incarnation, started, objects, _ -> started.host().kill());
@@ -188,6 +215,14 @@ public final class SimHost {
   }
 
   private record Steps(SimProcess process, ObjectStore openStore) implements DeferredStart.Steps {
+    /** Only a disk that is full refuses it. */
+    @Override
+    public void note(Incarnation start) throws IOException {
+      if (process.host().disk().openFor(process).freeBytes() <= 0) {
+        throw new IOException("the disk takes no note");
+      }
+    }
+
     @Override
     public void endProcess(String why) {
       LOG.info("ENDS, since {}", why);
@@ -195,9 +230,11 @@ public final class SimHost {
     }
   }
 
-  private Incarnation register(long token) {
+  private Incarnation register(long token, SimProcess started) {
     try {
-      return NodeDirectory.register(store, info, token).orElseThrow();
+      return NodeDirectory.register(
+              store, info, token, start -> attemptNote.write(disk.openFor(started), start, store))
+          .orElseThrow();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

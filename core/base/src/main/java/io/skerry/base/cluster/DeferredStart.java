@@ -11,6 +11,7 @@ import io.skerry.base.env.RetriedJob;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -23,33 +24,42 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Nothing shows that its {@code --store} is still theirs: it may come back as a copy, and files
  * put there would be lost to the cluster. So the node has no store until it has recorded its
- * incarnation in its own, and a controller has found that in the cluster's. If either fails, the
- * process ends, and the next start is an ordinary one.
+ * incarnation in its own, and a controller or log node has found that in the cluster's. If either
+ * fails, or its directory takes no note of it, the process ends, and the next start is an ordinary
+ * one.
  */
 public final class DeferredStart {
   private static final Logger LOG = LoggerFactory.getLogger(DeferredStart.class);
   private static final Duration ASK_EVERY = Duration.ofMillis(250);
 
-  /** Controllers that have all been replaced since know none of this node's vouchers. */
+  /** Processes that have all been replaced since know none of this node's vouchers. */
   private static final int UNANSWERED_MAX = 120;
+
+  /** Log nodes are many, so they are asked in turn, and only after this many rounds. */
+  private static final int ROUNDS_FOR_CONTROLLERS = 8;
+
+  private static final Duration DIRECTORY_PATIENCE = Duration.ofSeconds(30);
 
   /** What differs between a real process and a simulated one. */
   public interface Steps {
     /** Blocks. Fails while it holds no cluster, as an unmounted directory does. */
     ObjectStore openStore() throws IOException;
 
-    /** Blocks, and may be repeated. The rest of an ordinary start's records. */
+    /** Blocks, and may be repeated. The rest of an ordinary start's records in the store. */
     default void record(ObjectStore store, Incarnation start) throws IOException {}
+
+    /** Blocks. An ordinary start's note in the node's directory. */
+    void note(Incarnation start) throws IOException;
 
     void endProcess(String why);
   }
 
-  /** Between such a node and the controllers. */
+  /** Between such a node and the controllers or log nodes. */
   public sealed interface Message {
     Protocol<Message> PROTOCOL = Protocol.of(22, Message.class);
   }
 
-  /** Asks whether a start is its node's newest in the controller's store. */
+  /** Asks whether a start is its node's newest in the recipient's store. */
   @Tag(1)
   public record Find(Incarnation start) implements Message {}
 
@@ -88,9 +98,9 @@ public final class DeferredStart {
     new Completion(context).register();
   }
 
-  /** Has a controller answer such nodes. */
-  public static void answerFor(NodeContext controller) {
-    new Finder(controller).open();
+  /** Has a controller or log node answer such nodes. */
+  public static void answerFor(NodeContext hub) {
+    new Finder(hub).open();
   }
 
   private final class Completion {
@@ -99,6 +109,7 @@ public final class DeferredStart {
     private final Network.Channel<Message> channel;
     private Optional<ObjectStore> unconfirmed = Optional.empty();
     private int unanswered;
+    private int rounds;
 
     Completion(NodeContext context) {
       this.context = context;
@@ -119,13 +130,23 @@ public final class DeferredStart {
             }
             ask();
           },
-          (_, _) -> {});
+          this::report);
+    }
+
+    private void report(Exception failure, boolean first) {
+      if (first) {
+        LOG.warn("cannot yet record this start in the object store: {}", failure.toString());
+      }
     }
 
     private boolean takeNumber(ObjectStore found) throws IOException {
-
+      Incarnation before = last.incarnation();
       Optional<Incarnation> newest = NodeDirectory.newest(found, self.node());
-      if (newest.equals(Optional.of(last.incarnation()))) {
+      if (newest.filter(stored -> stored.number() + 1 == before.number()).isPresent()) {
+        // The store went away as that start asked for its number.
+        newest = NodeDirectory.register(found, self.node(), before.token());
+      }
+      if (newest.equals(Optional.of(before))) {
         newest = NodeDirectory.register(found, self.node(), self.token());
       }
       return newest.equals(Optional.of(self));
@@ -135,13 +156,18 @@ public final class DeferredStart {
       if (unconfirmed.isEmpty()) {
         return;
       } else if (++unanswered > UNANSWERED_MAX) {
-        steps.endProcess("no controller that it knows has answered since the store came back");
+        steps.endProcess(
+            "no controller or log node that it knows has answered since the store came back");
         return;
       }
       context
           .peers()
           .hubs(Role.CONTROLLER)
           .forEach(hub -> channel.send(hub.node().address(), new Find(self)));
+      List<Incarnation> logNodes = context.peers().hubs(Role.LOG);
+      if (++rounds > ROUNDS_FOR_CONTROLLERS && !logNodes.isEmpty()) {
+        channel.send(logNodes.get(rounds % logNodes.size()).node().address(), new Find(self));
+      }
       context.loop().after(ASK_EVERY, this::ask);
     }
 
@@ -168,12 +194,32 @@ public final class DeferredStart {
             steps.record(confirmed, self);
             return confirmed;
           },
+          this::noteAndRelease,
+          this::report);
+    }
+
+    /** The node's probes pass meanwhile, so nobody would relieve it of its regions. */
+    private void noteAndRelease(ObjectStore confirmed) {
+      Loop loop = context.loop();
+      loop.after(
+          DIRECTORY_PATIENCE,
+          () -> {
+            if (context.peers().isUnstored()) {
+              steps.endProcess("its directory does not answer");
+            }
+          });
+      loop.offload(
+          Loop.Pool.IO,
+          () -> {
+            steps.note(self);
+            return confirmed;
+          },
           _ -> {
             LOG.info("the object store is back, and has this start on record");
             context.peers().onStored();
             store.release(confirmed);
           },
-          (_, _) -> {});
+          failure -> steps.endProcess("its directory cannot be written: " + failure));
     }
   }
 

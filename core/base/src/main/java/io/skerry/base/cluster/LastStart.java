@@ -15,14 +15,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What the directory of a gateway or storage node keeps for a {@link DeferredStart}. It is only a
  * way to find the others, who decide whether the node is let in. Losing it costs a wait.
  *
  * @param store the value of {@code --store}
- * @param incarnation the latest that the store is known to hold
- * @param generation the one that a gateway was given in that start; else 0
+ * @param incarnation the latest that it has asked the store for, which holds it or the one before
+ * @param generation the one that a gateway was given when it met these vouchers; else 0
  * @param newestLevel the newest that its release could read
  * @param hubs the controllers and log nodes
  * @param vouchers those of them that it had been connected to
@@ -37,6 +39,7 @@ public record LastStart(
     int newestLevel,
     List<Incarnation> hubs,
     List<Incarnation> vouchers) {
+  private static final Logger LOG = LoggerFactory.getLogger(LastStart.class);
   private static final String NAME = "last-start";
   private static final String DRAFT = "last-start.new";
   private static final Duration REVIEW = Duration.ofSeconds(1);
@@ -69,6 +72,27 @@ public record LastStart(
     if (context.self().role() == Role.GATEWAY || context.self().role() == Role.STORAGE) {
       context.loop().every(REVIEW, new Keeper(context, store)::review);
     }
+  }
+
+  /**
+   * Blocks. Comes before a start takes its number, so that the next can do without the store if
+   * this one is cut short. A directory that has missed a start stays as old as it is.
+   */
+  public static void noteAttempt(Disk disk, Incarnation start, String store) {
+    LastStart last = load(disk, start.node(), store).orElse(null);
+    long ahead = last == null ? -1 : start.number() - last.incarnation.number();
+    if (last == null || ahead < 0 || ahead > 1) {
+      return;
+    }
+    try {
+      var _ = last.with(start).save(disk);
+    } catch (IOException failure) {
+      LOG.warn("cannot note this start in {}: {}", NAME, failure.toString());
+    }
+  }
+
+  private LastStart with(Incarnation start) {
+    return new LastStart(store, cluster, start, generation, level, newestLevel, hubs, vouchers);
   }
 
   public List<Incarnation> controllers() {

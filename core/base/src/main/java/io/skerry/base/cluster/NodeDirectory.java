@@ -34,15 +34,27 @@ public final class NodeDirectory {
 
   private NodeDirectory() {}
 
+  /** Hears of a start that is about to be stored. It may be, even if it then fails. */
+  @FunctionalInterface
+  public interface AttemptListener {
+    void onAttempt(Incarnation start) throws IOException;
+  }
+
   /** Takes the node's next incarnation, unless another start takes it at the same moment. */
   public static Optional<Incarnation> register(ObjectStore store, NodeInfo node, long token)
       throws IOException {
+    return register(store, node, token, _ -> {});
+  }
+
+  public static Optional<Incarnation> register(
+      ObjectStore store, NodeInfo node, long token, AttemptListener listener) throws IOException {
     String prefix = prefix(node.role(), node.id());
     List<String> earlier = keysUnder(store, prefix);
     long number = earlier.stream().mapToLong(NodeDirectory::numberIn).max().orElse(0) + 1;
     Incarnation taken = new Incarnation(node, number, token);
     // Now, since the starts of an earlier release delete records and leave nothing in their place.
     store.put(pastKeyOf(taken), Slice.EMPTY);
+    listener.onAttempt(taken);
     // The reading settles who won: a retried put can meet its own object, and a slow one can fill
     // a number that a later start has already deleted.
     boolean _ = store.putIfAbsent(prefix + number, FORMAT.encode(taken));

@@ -42,7 +42,7 @@ public interface Disk {
    */
   default void holdRoom(long bytes) throws IOException {}
 
-  /** Takes over the disk's marker, once in a process. */
+  /** Takes over the disk's marker. A second call gives the same one. */
   default Marker takeMarker() {
     return Marker.NONE;
   }

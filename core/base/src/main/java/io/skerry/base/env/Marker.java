@@ -13,7 +13,7 @@ public interface Marker {
   Marker NONE =
       new Marker() {
         @Override
-        public Slice inherited() {
+        public Slice content() {
           return Slice.EMPTY;
         }
 
@@ -22,10 +22,10 @@ public interface Marker {
       };
 
   /**
-   * What the last process wrote, if it has ended; otherwise nothing. The bytes may be torn, and may
-   * have others behind them.
+   * What was last written, by this process or by one that has ended. One that still runs leaves
+   * nothing. The bytes may be torn, and may have others behind them.
    */
-  Slice inherited();
+  Slice content();
 
   /** Replaces the content with up to {@link #BYTES}. It neither blocks nor fails. */
   void write(Slice content);

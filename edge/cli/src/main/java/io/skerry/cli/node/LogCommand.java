@@ -1,7 +1,10 @@
 package io.skerry.cli.node;
 
+import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.LostDisks;
+import io.skerry.base.env.Disk;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.log.store.DiskProof;
 import io.skerry.runtime.StartupException;
 import java.io.IOException;
 import java.util.Optional;
@@ -34,6 +37,11 @@ public final class LogCommand extends NodeCommand {
     if (!originalIsStopped && NodeFolder.isCopy(directory)) {
       Registration.refuseIfOriginalIsSilent(id, objects);
     }
+  }
+
+  @Override
+  void noteAttempt(Incarnation start, Disk disk, ObjectStore objects) throws IOException {
+    DiskProof.noteAttempt(disk, start, objects);
   }
 
   @Override

@@ -96,6 +96,11 @@ public abstract class NodeCommand implements Callable<Integer> {
   /** Refuses options that are at odds with what the cluster's store says. */
   void checkOptionsAgainst(ObjectStore objects) throws IOException {}
 
+  /** Leaves the next start what it needs if this one takes its number and is then cut short. */
+  void noteAttempt(Incarnation start, Disk disk, ObjectStore objects) throws IOException {
+    LastStart.noteAttempt(disk, start, S3Options.absolute(store.location));
+  }
+
   /** Refuses a node name that could not stand in a file name, a URL or an object key. */
   public static void checkId(String id) {
     if (!id.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
@@ -199,7 +204,9 @@ public abstract class NodeCommand implements Callable<Integer> {
       formats = new FormatLevel(outage.get().last().level());
       loop.post(() -> formats.follow(loop, objects, Levels.OF_THIS_RELEASE));
     } else {
-      incarnation = Registration.take(self, peers.resolve(), objects, loop);
+      incarnation =
+          Registration.take(
+              self, peers.resolve(), objects, loop, start -> noteAttempt(start, disk, objects));
       formats = Registration.joinFormatLevel(incarnation, objects, loop);
       folder.recordStart(incarnation);
     }

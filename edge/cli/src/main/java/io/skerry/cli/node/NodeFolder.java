@@ -22,6 +22,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -114,16 +115,19 @@ public final class NodeFolder implements Closeable {
 
   /** Notes a start, before it changes any data. */
   void recordStart(Incarnation start) throws IOException {
-    List<String> notes =
-        List.of("start." + start.number() + "." + start.token(), creationNote(path));
-    for (String name : notes) {
-      top.open(name).close();
-    }
+    replaceNote(START.asMatchPredicate(), "start." + start.number() + "." + start.token());
+    replaceNote(name -> name.startsWith(CREATED), creationNote(path));
     top.syncDirectory();
-    for (String name : top.list()) {
-      if ((START.matcher(name).matches() || name.startsWith(CREATED)) && !notes.contains(name)) {
-        top.delete(name);
-      }
+  }
+
+  /** A full XFS disk refuses even an empty file, but lets one be renamed. */
+  private void replaceNote(Predicate<String> kind, String note) throws IOException {
+    List<String> earlier = top.list().stream().filter(kind).toList();
+    if (earlier.isEmpty()) {
+      top.open(note).close();
+    }
+    for (String name : earlier) {
+      top.rename(name, note);
     }
   }
 

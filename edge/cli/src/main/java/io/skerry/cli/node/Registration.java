@@ -30,7 +30,12 @@ final class Registration {
    *
    * @param bound where this process listens for its peers
    */
-  static Incarnation take(NodeInfo self, InetSocketAddress bound, ObjectStore store, NettyLoop loop)
+  static Incarnation take(
+      NodeInfo self,
+      InetSocketAddress bound,
+      ObjectStore store,
+      NettyLoop loop,
+      NodeDirectory.AttemptListener listener)
       throws IOException {
     List<Incarnation> namesakes = NodeDirectory.namesakes(store, self.id());
     boolean founder =
@@ -42,7 +47,8 @@ final class Registration {
       refuseIfRunning(last, bound, loop);
     }
     Incarnation taken =
-        NodeDirectory.register(store, self, new SecureRandom().nextLong(1, Long.MAX_VALUE))
+        NodeDirectory.register(
+                store, self, new SecureRandom().nextLong(1, Long.MAX_VALUE), listener)
             .orElseThrow(
                 () -> StartupException.passing(name(self) + " is being started twice at once"));
     // Each role counts its own starts, so a namesake's record could pass for this node's latest.

@@ -119,6 +119,10 @@ record StoreOutage(LastStart last, DeferredStart start) {
       } catch (LevelException misfit) {
         endProcess(String.valueOf(misfit.getMessage()));
       }
+    }
+
+    @Override
+    public void note(Incarnation start) throws IOException {
       folder.recordStart(start);
     }
 

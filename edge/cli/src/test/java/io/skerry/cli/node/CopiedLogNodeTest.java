@@ -1,5 +1,6 @@
 package io.skerry.cli.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -61,6 +62,18 @@ class CopiedLogNodeTest {
   void itsOwnDirectoryStartsAnywhere() throws IOException {
     command.directory = Files.move(dir.resolve("l1"), dir.resolve("moved"));
     assertThatCode(() -> command.checkOptionsAgainst(store)).doesNotThrowAnyException();
+  }
+
+  /** A full XFS disk would refuse a new file. */
+  @Test
+  void aLaterStartIsNotedInTheSameFile() throws IOException {
+    Path link = Files.createLink(dir.resolve("link"), dir.resolve("l1/start.1.1"));
+    try (NodeFolder folder = new NodeFolder(dir.resolve("l1"))) {
+      NodeInfo node = NodeDirectory.list(store, Role.LOG).getFirst();
+      folder.recordStart(NodeDirectory.register(store, node, 7).orElseThrow());
+    }
+    assertThat(NodeFolder.startNumbers(dir.resolve("l1"))).containsExactly(2L);
+    assertThat(Files.isSameFile(link, dir.resolve("l1/start.2.7"))).isTrue();
   }
 
   @Test

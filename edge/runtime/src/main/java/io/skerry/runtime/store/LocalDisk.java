@@ -26,6 +26,7 @@ public final class LocalDisk implements Disk {
   private final Path directory;
   private final FileStore volume;
   private final Predicate<Path> readOnly;
+  private @Nullable Marker marker;
 
   /** Opens the directory, creating it durably if needed. */
   public LocalDisk(Path directory) throws IOException {
@@ -133,8 +134,11 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
-  public Marker takeMarker() {
-    return SharedMemoryMarker.take(directory);
+  public synchronized Marker takeMarker() {
+    if (marker == null) {
+      marker = SharedMemoryMarker.take(directory);
+    }
+    return marker;
   }
 
   @Override

@@ -31,15 +31,15 @@ final class SharedMemoryMarker implements Marker {
   private final FileChannel channel;
 
   private final ByteBuffer memory;
-  private final Slice inherited;
 
   private SharedMemoryMarker(Path path, Path draft) throws IOException {
-    inherited = leftIn(path, draft);
+    Slice left = leftIn(path, draft);
     channel = FileChannel.open(draft, READ, WRITE);
     var _ = channel.lock();
     // A store to a page that the file does not have yet could fail.
     channel.write(ByteBuffer.allocate(BYTES));
     memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, BYTES);
+    memory.put(0, left.array(), left.offset(), left.length());
     Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
   }
 
@@ -84,8 +84,10 @@ final class SharedMemoryMarker implements Marker {
   }
 
   @Override
-  public Slice inherited() {
-    return inherited;
+  public Slice content() {
+    byte[] bytes = new byte[BYTES];
+    memory.get(0, bytes);
+    return Slice.of(bytes);
   }
 
   @Override

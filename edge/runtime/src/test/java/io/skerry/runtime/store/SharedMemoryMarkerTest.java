@@ -26,7 +26,8 @@ class SharedMemoryMarkerTest {
   void whatAProcessThatHasEndedLeftIsInherited() throws IOException {
     Files.write(SharedMemoryMarker.pathOf(directory), new byte[] {7, 8});
 
-    assertThat(new LocalDisk(directory).takeMarker().inherited().toArray()).containsExactly(7, 8);
+    assertThat(new LocalDisk(directory).takeMarker().content().toArray()).startsWith(7, 8, 0);
+    assertThat(Files.readAllBytes(SharedMemoryMarker.pathOf(directory))).startsWith(7, 8, 0);
   }
 
   @Test
@@ -34,10 +35,10 @@ class SharedMemoryMarkerTest {
     Marker paused = new LocalDisk(directory).takeMarker();
     paused.write(Slice.of(new byte[] {1}));
     Marker twin = new LocalDisk(directory).takeMarker();
+    assertThat(twin.content().toArray()).containsOnly(0);
     twin.write(Slice.of(new byte[] {2}));
     paused.write(Slice.of(new byte[] {3}));
 
-    assertThat(twin.inherited().length()).isZero();
     assertThat(Files.readAllBytes(SharedMemoryMarker.pathOf(directory))).startsWith(2);
   }
 
@@ -46,9 +47,9 @@ class SharedMemoryMarkerTest {
     Path other = Files.write(directory.resolve("other"), new byte[] {7});
     Files.createSymbolicLink(SharedMemoryMarker.pathOf(directory), other);
     Marker marker = new LocalDisk(directory).takeMarker();
+    assertThat(marker.content().toArray()).containsOnly(0);
     marker.write(Slice.of(new byte[] {1}));
 
-    assertThat(marker.inherited().length()).isZero();
     assertThat(other).hasBinaryContent(new byte[] {7});
   }
 }

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.cluster.LastStart;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
@@ -17,6 +18,7 @@ import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import io.skerry.write.WriteMessage;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -271,6 +273,54 @@ final class StoreOutageTest {
     world.await("its end", PATIENCE, () -> !s1.running());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStartThatTheOutageCutShortDoesNotEndTheNext(boolean stored) throws IOException {
+    start(0, 0, 1 << 20);
+    SimHost g1 = world.host("g1");
+    g1.noteAttempts((disk, start, _) -> LastStart.noteAttempt(disk, start, SimHost.STORE_NAME));
+    g1.kill();
+    g1.failToStart(true);
+    g1.failToStart(stored);
+    world.store().setErrorChance(1);
+    cluster.start(g1);
+    world.await("g1", PATIENCE, () -> cluster.ready(g1));
+
+    world.store().setErrorChance(0);
+    world.await("the store", PATIENCE, () -> !cluster.awaitsStoreSinceItsStart());
+    assertThat(g1.running()).isTrue();
+    clients.writeEveryRegion(PATIENCE);
+  }
+
+  @Test
+  void restartedNodesRegainTheStoreWhileNoControllerRuns() {
+    startOutage(0);
+    List<SimHost> restarted = List.of(s1, world.host("g1"));
+    restarted.forEach(SimHost::kill);
+    restarted.forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+    clients.writeEveryRegion(PATIENCE);
+    world.hosts(Role.CONTROLLER).forEach(SimHost::kill);
+    world.store().setErrorChance(0);
+    world.runFor(ofSeconds(60));
+
+    assertThat(restarted).allMatch(SimHost::running);
+    assertThat(cluster.awaitsStoreSinceItsStart()).isFalse();
+    clients.writeEveryRegion(PATIENCE);
+  }
+
+  @Test
+  void aRestartedNodeWhoseDirectoryFailsEndsWhenTheStoreIsBack() {
+    startOutage(0);
+    s1.kill();
+    cluster.start(s1);
+    cluster.awaitReady(PATIENCE);
+    s1.disk().setCapacity(0);
+    world.store().setErrorChance(0);
+
+    world.await("its end", PATIENCE, () -> !s1.running());
+  }
+
   @Test
   void aStartThroughTheStoreReplacesOneWithoutIt() {
     startOutage(0);
@@ -287,8 +337,9 @@ final class StoreOutageTest {
     assertThat(cluster.ready(s1)).isTrue();
   }
 
-  @Test
-  void aNodeWhoseStoreComesBackAsACopyPutsNoFileThere() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeWhoseStoreComesBackAsACopyPutsNoFileThere(boolean controllersEnd) {
     startOutage(0);
     s1.kill();
     SimStore copy = world.store().copy();
@@ -299,6 +350,9 @@ final class StoreOutageTest {
     operator.call(new AdminRequest.FlushAll(), _ -> {});
     world.runFor(ofSeconds(2));
     List<String> before = copy.list("regions/");
+    if (controllersEnd) {
+      world.hosts(Role.CONTROLLER).forEach(SimHost::kill);
+    }
 
     copy.setErrorChance(0);
     world.store().setErrorChance(0);
