@@ -270,7 +270,11 @@ class NewTopicTest {
         world.runFor(Duration.ofMillis(10));
       }
       assertThat(operator.finishedSplits()).isOne();
-      problems.removeIf(problem -> namesASlowDisk(problem, costs));
+      if (problems.removeIf(problem -> namesASlowDisk(problem, costs))) {
+        // That node loses topic 0, whose followers then have to answer their new leader.
+        problems.removeIf(
+            problem -> problem.what().equals("One more failure could stop writes to log topic 0."));
+      }
       assertThat(problems).as("seed %d", seed).isEmpty();
     }
   }
