@@ -129,7 +129,7 @@ These add to [the manual](../docs/log.md).
 | A node meets an unreadable sector as it starts | It changes no file and keeps trying, since the error may pass. It gives the sector up, and is mended, once each topic has demoted it or has a peer that holds every entry as far. Until it is ready it is then the one bad disk |
 | A node cannot read its disk at all | It ends, and changes no file |
 
-The marker counts only for the node's very next start, in the same `--dir`. A node's scrub reads 4 MiB/s.
+The marker counts only for the node's very next start, in the same `--dir`. Since 0.10.0, [starts that were cut short](bugs/failed_start_spends_marker.md) do not spend it. A node's scrub reads 4 MiB/s.
 
 If all three of a topic's machines restart, and one has an unreadable sector in a journal that may reach further than the other two, the topic waits until the sector reads or the node starts on an empty directory.
 
