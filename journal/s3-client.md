@@ -64,6 +64,7 @@ These were reasoned, not measured.
 
 ## The rules in 0.9.0
 
+[One window](one-window.md) has since replaced the deadline that follows the size.
 These add to [the manual](../docs/deploying.md).
 
 An upload needs an answer with an `ETag`, and times out after 30 s plus 2 s for each MB. Calls for credentials follow the Java SDK's own rules on proxies and authorities. A directory that is not mounted counts as a store that is down.

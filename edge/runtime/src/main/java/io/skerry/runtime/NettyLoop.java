@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.skerry.base.Invariant;
 import io.skerry.base.env.Loop;
+import io.skerry.base.env.StoreNeed;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -157,7 +158,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public <T> void offload(
       Pool pool, Callable<T> job, Consumer<T> onDone, Consumer<Exception> onFailure) {
-    Runnable work = () -> work(job, onDone, onFailure);
+    Runnable work = () -> work(StoreNeed.usualIn(pool).of(job), onDone, onFailure);
     SharedCores shared =
         switch (pool) {
           case QUERY -> shortScans;

@@ -30,6 +30,7 @@ public final class SimStore implements ObjectStore {
   private final SimWorld world;
   private final TreeMap<String, byte[]> objects = new TreeMap<>();
   private final TreeMap<String, Link> links = new TreeMap<>();
+  private StoreCapacity capacity = StoreCapacity.unlimited();
   private double errorChance;
   private long callNanos;
   private Predicate<String> slowPuts = _ -> false;
@@ -48,6 +49,11 @@ public final class SimStore implements ObjectStore {
   /** The chance that a call fails; 1 for an outage. */
   public void setErrorChance(double probability) {
     errorChance = probability;
+  }
+
+  /** Has all hosts' calls share a bounded rate. */
+  public void setCapacity(StoreCapacity bounded) {
+    capacity = bounded;
   }
 
   /** Whether every call from a host fails. */
@@ -192,17 +198,26 @@ public final class SimStore implements ObjectStore {
       return latePuts;
     }
 
-    private void beforeRead() throws IOException {
+    private void awaitService() throws IOException {
       process.beforeBlockingCall();
+      if (!link.cut) {
+        process.prolongJob(
+            capacity
+                .book(world.nowNanos())
+                .orElseThrow(() -> new IOException("the simulated store asks for fewer calls")));
+      }
       process.addToJob(link.silent ? UPLOAD_DEADLINE_NANOS : callNanos);
+    }
+
+    private void beforeRead() throws IOException {
+      awaitService();
       if (link.cut || world.chance(errorChance)) {
         throw new IOException("the simulated store failed");
       }
     }
 
     private boolean change(boolean doomed, BooleanSupplier change) throws IOException {
-      process.beforeBlockingCall();
-      process.addToJob(link.silent ? UPLOAD_DEADLINE_NANOS : callNanos);
+      awaitService();
       if (!doomed && !link.cut && !world.chance(errorChance)) {
         return change.getAsBoolean();
       }

@@ -2,6 +2,7 @@ package io.skerry.api.admin;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.env.StoreNeed;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.ResponseStream;
@@ -134,7 +135,7 @@ public final class StoreApi {
 
   private void answer(HttpExchange exchange, Read read) {
     try {
-      Optional<byte[]> content = read.run();
+      Optional<byte[]> content = StoreNeed.READ.run(read::run);
       if (content.isEmpty()) {
         exchange.fail(404, "the store has no such object");
         return;

@@ -2,15 +2,13 @@ package io.skerry.runtime.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.io.FilterInputStream;
-import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
 import software.amazon.awssdk.http.Abortable;
 
 /**
@@ -31,29 +29,22 @@ final class Hedge<T> implements AutoCloseable {
   private final Thread early;
   private final Thread last;
   private final Future<?> checks;
-  private volatile long heardNanos = System.nanoTime();
+  private final LongSupplier silence;
 
-  /** Aborts the first attempt if a repeat succeeds. */
-  Hedge(Abortable first, Callable<T> repeat, RepeatBudget budget, ScheduledExecutorService alarms) {
+  /** Aborts the first attempt if a repeat succeeds. {@code silence} is that one's, in ns. */
+  Hedge(
+      Abortable first,
+      LongSupplier silence,
+      Callable<T> repeat,
+      RepeatBudget budget,
+      ScheduledExecutorService alarms) {
+    this.silence = silence;
     this.budget = budget;
     early = Thread.ofVirtual().unstarted(() -> run(repeat, first, false));
     last = Thread.ofVirtual().unstarted(() -> run(repeat, first, true));
     checks =
         alarms.scheduleWithFixedDelay(
             this::check, EARLY_SILENCE.toMillis(), CHECK_MILLIS, MILLISECONDS);
-  }
-
-  /** Notes the progress of the first attempt's body. */
-  InputStream watch(InputStream body) {
-    budget.onAnswered();
-    heardNanos = System.nanoTime();
-    return new FilterInputStream(body) {
-      @Override
-      public int read(byte[] into, int offset, int length) throws IOException {
-        heardNanos = System.nanoTime();
-        return super.read(into, offset, length);
-      }
-    };
   }
 
   /**
@@ -76,7 +67,7 @@ final class Hedge<T> implements AutoCloseable {
   }
 
   private void check() {
-    long silentNanos = System.nanoTime() - heardNanos;
+    long silentNanos = silence.getAsLong();
     if (silentNanos >= LAST_SILENCE.toNanos()) {
       if (!hasBegun(last)) {
         last.start();

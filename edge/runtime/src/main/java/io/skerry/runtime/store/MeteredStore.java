@@ -26,6 +26,7 @@ public final class MeteredStore implements ObjectStore {
 
   private static final Logger LOG = LoggerFactory.getLogger(MeteredStore.class);
   private static final long WARN_EVERY_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long SLICE_NANOS = Duration.ofMillis(10).toNanos();
 
   /** The metrics of one kind of call, and its warnings. */
   private static final class Meter {
@@ -175,16 +176,22 @@ public final class MeteredStore implements ObjectStore {
         });
   }
 
-  /** Waits until a link of the allowed rate would have carried these bytes after earlier ones. */
+  /**
+   * Waits until a link of the allowed rate would have carried these bytes. Uploads share it slice
+   * by slice, so a manifest does not wait for the whole of the large files before it.
+   */
   private void awaitTurn(int bytes) {
     if (uploadBytesPerSecond == 0) {
       return;
     }
-    long now = System.nanoTime();
-    long cost = bytes * 1_000_000_000L / uploadBytesPerSecond;
-    long due = uploadsDoneNanos.updateAndGet(done -> (done - now > 0 ? done : now) + cost);
-    while (due - System.nanoTime() > 0) {
-      LockSupport.parkNanos(due - System.nanoTime());
+    long due = System.nanoTime();
+    for (long left = bytes * 1_000_000_000L / uploadBytesPerSecond; left > 0; left -= SLICE_NANOS) {
+      long ready = due;
+      long cost = Math.min(left, SLICE_NANOS);
+      due = uploadsDoneNanos.updateAndGet(done -> (done - ready > 0 ? done : ready) + cost);
+      while (due - System.nanoTime() > 0) {
+        LockSupport.parkNanos(due - System.nanoTime());
+      }
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.skerry.runtime.store;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.CallWindow;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,10 +14,9 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -42,14 +42,15 @@ import software.amazon.awssdk.retries.api.TokenAcquisitionFailedException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
- * Sends requests to S3, each with the SDK's retries and one deadline for all its attempts.
+ * Sends requests to S3, each with the SDK's retries. Every attempt takes a turn in one window.
  *
  * <p>It joins the SDK's signer, retry rules and HTTP client without the SDK's {@code S3Client}. A
  * node calls too seldom for that one's long pipeline to get compiled. The HTTP client is Apache's,
  * because the JDK's cannot abort a stalled TLS write. See journal/s3-client.md for both.
  */
 final class S3Calls {
-  record Reply(SdkHttpResponse head, byte[] body) {
+  /** {@code request} is the one that was answered, which may ask for a shorter page. */
+  record Reply(SdkHttpRequest request, SdkHttpResponse head, byte[] body) {
     /** Empty if the body is not XML, as a proxy's page is not. */
     XmlElement xml() {
       try {
@@ -62,7 +63,13 @@ final class S3Calls {
 
   private static final int MAX_CONNECTIONS = 256;
 
-  private static final Duration SILENCE_MAX = Duration.ofSeconds(15);
+  /** Only a backstop: a {@link Transfer} ends a silence sooner. */
+  private static final Duration SOCKET_TIMEOUT = Duration.ofMinutes(2);
+
+  /** A refusal comes at once, so even a window of one would send hundreds of calls a second. */
+  private static final Duration TURN_OF_REFUSED = Duration.ofMillis(50);
+
+  private static final int PAGE_KEYS = 1000;
 
   /** A clash with another conditional write, and an upload that was damaged on its way. */
   private static final Set<String> PASSING_ERRORS =
@@ -97,8 +104,11 @@ final class S3Calls {
 
   private final Optional<URI> proxy;
   private final RepeatBudget repeats = new RepeatBudget();
+  private final Turns turns = new Turns();
+  private final Duration silenceMax;
 
-  S3Calls(S3Bucket bucket) {
+  S3Calls(S3Bucket bucket, Duration silenceMax) {
+    this.silenceMax = silenceMax;
     this.bucket = bucket;
     SdkHttpRequest any = bucket.request(SdkHttpMethod.GET).build();
     proxy = new ProxyVariables(System.getenv()).proxyFor(any.protocol(), any.host(), any.port());
@@ -136,7 +146,7 @@ final class S3Calls {
             .maxConnections(MAX_CONNECTIONS)
             .expectContinueEnabled(false)
             .connectionTimeout(Duration.ofSeconds(2))
-            .socketTimeout(SILENCE_MAX);
+            .socketTimeout(SOCKET_TIMEOUT);
     AwsSettings.authorities().ifPresent(roots -> client.tlsTrustManagersProvider(() -> roots));
     return client.build();
   }
@@ -148,6 +158,8 @@ final class S3Calls {
   /**
    * Returns a successful reply.
    *
+   * @param limit for all attempts, without the time in which they move bytes, or queue here for a
+   *     store that answers
    * @param onUnanswered called for each failed attempt that the service may yet carry out
    * @throws S3Exception if the service refuses
    * @throws InterruptedIOException if the time runs out
@@ -155,21 +167,28 @@ final class S3Calls {
   Reply send(SdkHttpRequest request, Slice body, Duration limit, Runnable onUnanswered)
       throws IOException {
     long deadlineNanos = System.nanoTime() + limit.toNanos();
+    Duration patience = limit.compareTo(silenceMax) < 0 ? limit : silenceMax;
     RetryToken token = null;
     for (int attempts = 1; ; attempts++) {
+      // Signed before its turn, since credentials that are slow say nothing about the store.
+      Attempt attempt = null;
       try {
-        ExecutableHttpRequest exchange =
-            prepare(token == null ? forFirstAttempts : forRetries, request, body);
-        return token == null && request.method() == SdkHttpMethod.GET
-            ? hedged(exchange, request, deadlineNanos)
-            : attempt(exchange, request.method(), deadlineNanos, UnaryOperator.identity());
+        attempt =
+            new Attempt(token == null ? forFirstAttempts : forRetries, request, body, patience);
+        return attempt.runInTurn(deadlineNanos, token == null && isHedged(request));
       } catch (IOException | SdkException failure) {
-        if (isUnanswered(failure)) {
+        if (attempt != null && !attempt.sent) {
+          throw failure;
+        } else if (isUnanswered(failure)) {
           onUnanswered.run();
         }
+        if (failure instanceof Transfer.StalledException && isListing(request)) {
+          request = withShorterPage(request);
+        }
+        deadlineNanos += attempt == null ? 0 : attempt.queuedNanos + attempt.transfer.movingNanos();
         long leftNanos = deadlineNanos - System.nanoTime();
         if (leftNanos <= 0) {
-          throw interrupted("not done within " + limit.toMillis() + " ms", failure);
+          throw interrupted("no progress within " + limit.toMillis() + " ms", failure);
         } else if (failure instanceof S3Exception refusal && refusal.isThrottlingException()) {
           long restNanos = THROTTLED.computeDelay(attempts + 1).toNanos();
           if (restNanos > leftNanos / 2) {
@@ -196,64 +215,126 @@ final class S3Calls {
     };
   }
 
-  private Reply hedged(ExecutableHttpRequest first, SdkHttpRequest get, long deadlineNanos)
-      throws IOException {
-    Callable<Reply> second =
-        () ->
-            attempt(
-                prepare(forRetries, get, Slice.EMPTY),
-                get.method(),
-                deadlineNanos,
-                UnaryOperator.identity());
-    try (var hedge = new Hedge<>(first, second, repeats, ALARMS)) {
+  private static boolean isListing(SdkHttpRequest request) {
+    return request.firstMatchingRawQueryParameter("prefix").isPresent();
+  }
+
+  /** A listing that is silent is most likely at work, and costs the store as much as many reads. */
+  private static boolean isHedged(SdkHttpRequest request) {
+    return request.method() == SdkHttpMethod.GET && !isListing(request);
+  }
+
+  private static SdkHttpRequest withShorterPage(SdkHttpRequest listing) {
+    int keys =
+        listing.firstMatchingRawQueryParameter("max-keys").map(Integer::parseInt).orElse(PAGE_KEYS);
+    return listing.toBuilder()
+        .putRawQueryParameter("max-keys", Integer.toString(Math.ceilDiv(keys, 4)))
+        .build();
+  }
+
+  /** One sending of a request. */
+  private final class Attempt {
+    private final SdkHttpRequest request;
+    private final Duration patience;
+    private final Transfer transfer;
+    private final ExecutableHttpRequest exchange;
+
+    /** How long it waited for its turn while the store answered others. */
+    private long queuedNanos;
+
+    private boolean sent;
+
+    Attempt(SdkHttpClient http, SdkHttpRequest request, Slice body, Duration patience)
+        throws IOException {
+      this.request = request;
+      this.patience = patience;
+      Transfer watched = new Transfer(patience, ALARMS);
+      transfer = watched;
+      HttpExecuteRequest.Builder signed =
+          HttpExecuteRequest.builder().request(bucket.sign(request));
+      if (body.length() > 0) {
+        signed.contentStreamProvider(
+            () ->
+                watched.watch(
+                    new ByteArrayInputStream(body.array(), body.offset(), body.length()), true));
+      }
+      exchange = http.prepareRequest(signed.build());
+    }
+
+    Reply runInTurn(long deadlineNanos, boolean hedged) throws IOException {
+      long askedNanos = System.nanoTime();
+      CallWindow.Call turn = turns.await(deadlineNanos - askedNanos);
+      queuedNanos = Math.max(0, System.nanoTime() - askedNanos - turns.silentNanos());
+      sent = true;
+      Hedge<Reply> hedge = hedged ? hedge() : null;
+      try (hedge) {
+        try {
+          return runAndReport(turn);
+        } catch (IOException failure) {
+          if (hedge == null) {
+            throw failure;
+          }
+          return hedge.awaitAnswer().orElseThrow(() -> failure);
+        }
+      } finally {
+        turns.tell(turn::leave);
+      }
+    }
+
+    private Hedge<Reply> hedge() {
+      Callable<Reply> repeat = () -> new Attempt(forRetries, request, Slice.EMPTY, patience).run();
+      LongSupplier silence = () -> turns.isWary() ? 0 : transfer.silentNanos();
+      return new Hedge<>(exchange, silence, repeat, repeats, ALARMS);
+    }
+
+    private Reply runAndReport(CallWindow.Call turn) throws IOException {
       try {
-        return attempt(first, get.method(), deadlineNanos, hedge::watch);
+        Reply reply = run();
+        turns.tell(now -> turn.onAnswered(transfer.delayNanos(), now));
+        return reply;
+      } catch (Transfer.StalledException stalled) {
+        turns.tell(now -> turn.onTimedOut(transfer.delayNanos(), now));
+        throw stalled;
+      } catch (S3Exception refusal) {
+        if (refusal.isThrottlingException()) {
+          rest(TURN_OF_REFUSED.toNanos());
+          turns.tell(turn::onRefused);
+        } else if (refusal.statusCode() < 500) {
+          turns.tell(now -> turn.onAnswered(transfer.delayNanos(), now));
+        }
+        throw refusal;
+      }
+    }
+
+    private Reply run() throws IOException {
+      Reply reply;
+      transfer.begin(exchange);
+      try {
+        HttpExecuteResponse response = exchange.call();
+        transfer.onAnswered();
+        repeats.onAnswered();
+        try (InputStream content = response.responseBody().orElse(null)) {
+          byte[] body =
+              content == null ? new byte[0] : transfer.watch(content, false).readAllBytes();
+          reply = new Reply(request, response.httpResponse(), body);
+        }
       } catch (IOException failure) {
-        return hedge.awaitAnswer().orElseThrow(() -> failure);
+        throw transfer.explain(failure);
+      } catch (IllegalStateException aborted) {
+        // Apache's way to say that the alarm came while it was between steps.
+        throw transfer.explain(new IOException(aborted));
+      } finally {
+        transfer.end();
       }
-    }
-  }
-
-  private ExecutableHttpRequest prepare(SdkHttpClient http, SdkHttpRequest request, Slice body)
-      throws IOException {
-    HttpExecuteRequest.Builder signed = HttpExecuteRequest.builder().request(bucket.sign(request));
-    if (body.length() > 0) {
-      signed.contentStreamProvider(
-          () -> new ByteArrayInputStream(body.array(), body.offset(), body.length()));
-    }
-    return http.prepareRequest(signed.build());
-  }
-
-  private Reply attempt(
-      ExecutableHttpRequest exchange,
-      SdkHttpMethod method,
-      long deadlineNanos,
-      UnaryOperator<InputStream> watch)
-      throws IOException {
-    Future<?> alarm =
-        ALARMS.schedule(exchange::abort, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-    Reply reply;
-    try {
-      HttpExecuteResponse response = exchange.call();
-      try (InputStream content = response.responseBody().map(watch).orElse(null)) {
-        reply =
-            new Reply(
-                response.httpResponse(), content == null ? new byte[0] : content.readAllBytes());
+      if (!reply.head.isSuccessful()) {
+        throw refusal(reply);
+      } else if (!confirms(reply, request.method())) {
+        throw new IOException(
+            "status %d does not confirm the %s. %s"
+                .formatted(reply.head.statusCode(), request.method(), text(reply.xml(), "Code")));
       }
-    } catch (IllegalStateException aborted) {
-      // Apache's way to say that the alarm came while it was between steps.
-      throw new IOException(aborted);
-    } finally {
-      alarm.cancel(false);
+      return reply;
     }
-    if (!reply.head.isSuccessful()) {
-      throw refusal(reply);
-    } else if (!confirms(reply, method)) {
-      throw new IOException(
-          "status %d does not confirm the %s. %s"
-              .formatted(reply.head.statusCode(), method, text(reply.xml(), "Code")));
-    }
-    return reply;
   }
 
   /** A service may fail after it has sent status 200, so a change needs more than that. */

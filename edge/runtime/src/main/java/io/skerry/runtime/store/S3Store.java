@@ -3,6 +3,7 @@ package io.skerry.runtime.store;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.LatePuts;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.env.StoreNeed;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -41,7 +42,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /**
  * An object store under a prefix of an S3 bucket. The service must honour If-None-Match.
  *
- * <p>Each call ends by a deadline, with an {@link InterruptedIOException} if it has not finished.
+ * <p>A call that makes no progress ends with an {@link InterruptedIOException}.
  */
 public final class S3Store implements ObjectStore {
   /**
@@ -65,10 +66,10 @@ public final class S3Store implements ObjectStore {
 
   private static final int GETS_AT_ONCE = 32;
 
-  /** The deadline of a call of known size is this, plus its bytes at the slowest rate. */
+  /** How long an upload or a ranged read is tried without progress. */
   private static final Duration BASE_DEADLINE = Duration.ofSeconds(30);
 
-  private static final int SLOWEST_BYTES_PER_MILLISECOND = 512;
+  private static final Duration SILENCE_MAX = Duration.ofSeconds(15);
   private static final Duration UNKNOWN_SIZE_DEADLINE = Duration.ofMinutes(2);
 
   /** S3 refuses a request whose signature is older than this. */
@@ -86,12 +87,22 @@ public final class S3Store implements ObjectStore {
   S3Store(
       String location, Service service, AwsCredentialsProvider credentials, Duration baseDeadline)
       throws IOException {
+    this(location, service, credentials, baseDeadline, SILENCE_MAX);
+  }
+
+  S3Store(
+      String location,
+      Service service,
+      AwsCredentialsProvider credentials,
+      Duration baseDeadline,
+      Duration silenceMax)
+      throws IOException {
     String[] parts = location.substring("s3://".length()).replaceAll("/+$", "").split("/", 2);
     bucketName = parts[0];
     root = parts.length == 1 ? "" : parts[1] + "/";
     this.baseDeadline = baseDeadline;
     bucket = call("", "", () -> new S3Bucket(parts[0], service, credentials));
-    calls = new S3Calls(bucket);
+    calls = new S3Calls(bucket, silenceMax);
     versions = new S3Versions(bucket, (expected, request) -> expect(expected, send(request)));
   }
 
@@ -181,9 +192,10 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public Map<String, byte[]> getAll(Collection<String> keys) throws IOException {
+    StoreNeed need = StoreNeed.current();
     try {
       return keys.stream()
-          .gather(Gatherers.mapConcurrent(GETS_AT_ONCE, this::getUnchecked))
+          .gather(Gatherers.mapConcurrent(GETS_AT_ONCE, key -> getUnchecked(key, need)))
           .flatMap(Optional::stream)
           .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (one, _) -> one));
     } catch (UncheckedIOException failure) {
@@ -191,9 +203,9 @@ public final class S3Store implements ObjectStore {
     }
   }
 
-  private Optional<Map.Entry<String, byte[]>> getUnchecked(String key) {
+  private Optional<Map.Entry<String, byte[]>> getUnchecked(String key, StoreNeed need) {
     try {
-      return get(key).map(content -> Map.entry(key, content));
+      return need.run(() -> get(key)).map(content -> Map.entry(key, content));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -206,7 +218,7 @@ public final class S3Store implements ObjectStore {
     }
     String range = "bytes=" + offset + "-" + (offset + length - 1);
     SdkHttpRequest get = request(SdkHttpMethod.GET, key).putHeader("Range", range).build();
-    byte[] content = call(key, () -> calls.send(get, Slice.EMPTY, deadline(length)).body());
+    byte[] content = call(key, () -> calls.send(get, Slice.EMPTY, baseDeadline).body());
     if (content.length != length) {
       throw new EOFException(key + " gave " + content.length + " bytes for " + range);
     }
@@ -239,7 +251,8 @@ public final class S3Store implements ObjectStore {
     Map<String, T> entries = new TreeMap<>();
     Set<String> tokens = new HashSet<>();
     while (true) {
-      XmlElement page = call(prefix, () -> expect("ListBucketResult", send(list)));
+      S3Calls.Reply reply = call(prefix, () -> send(list));
+      XmlElement page = call(prefix, () -> expect("ListBucketResult", reply));
       for (XmlElement object : page.getElementsByName("Contents")) {
         String listed = S3Calls.text(object, "Key");
         if (!listed.startsWith(root + prefix)) {
@@ -262,7 +275,8 @@ public final class S3Store implements ObjectStore {
                 + ": the listing is truncated, with no new continuation token. The service must"
                 + " support ListObjectsV2");
       }
-      list.putRawQueryParameter("continuation-token", next);
+      list.rawQueryParameters(reply.request().rawQueryParameters())
+          .putRawQueryParameter("continuation-token", next);
     }
   }
 
@@ -347,15 +361,9 @@ public final class S3Store implements ObjectStore {
         .putHeader("Content-Length", Integer.toString(content.length()));
     S3Calls.Reply reply =
         latePuts.track(
-            key,
-            onUnanswered ->
-                calls.send(request.build(), content, deadline(content.length()), onUnanswered));
+            key, onUnanswered -> calls.send(request.build(), content, baseDeadline, onUnanswered));
     versions.onUploaded(reply);
     return reply;
-  }
-
-  private Duration deadline(int bytes) {
-    return baseDeadline.plusMillis(bytes / SLOWEST_BYTES_PER_MILLISECOND);
   }
 
   /** S3 may report an error under status 200, which must not pass for an empty result. */

@@ -17,7 +17,8 @@ import java.util.function.Function;
 
 /** An HTTP server on loopback that records requests and answers as a test tells it to. */
 final class MockAws implements AutoCloseable {
-  record Request(String method, String path, Headers headers, String body, int clientPort) {}
+  record Request(
+      String method, String path, String query, Headers headers, String body, int clientPort) {}
 
   record Reply(int status, String body, Map<String, String> headers) {
     static final Reply OK = new Reply(200, "", Map.of("ETag", "\"1\""));
@@ -51,6 +52,7 @@ final class MockAws implements AutoCloseable {
           new Request(
               exchange.getRequestMethod(),
               exchange.getRequestURI().getPath(),
+              String.valueOf(exchange.getRequestURI().getQuery()),
               exchange.getRequestHeaders(),
               new String(exchange.getRequestBody().readAllBytes(), UTF_8),
               exchange.getRemoteAddress().getPort());

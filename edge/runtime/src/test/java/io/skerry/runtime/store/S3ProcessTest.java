@@ -98,9 +98,9 @@ class S3ProcessTest {
           });
       PrometheusMetrics metrics = new PrometheusMetrics();
       URI endpoint = URI.create("https://127.0.0.1:" + server.getLocalPort());
-      // More than a socket buffers. The base takes back all but 5 s of the 16 s allowed for it.
+      // More than a socket buffers. What it buffers makes the second up to five.
       ObjectStore store =
-          new MeteredStore(S3FaultsTest.open(endpoint, Duration.ofSeconds(-11)), 0, metrics);
+          new MeteredStore(S3FaultsTest.open(endpoint, Duration.ofSeconds(1)), 0, metrics);
       try {
         store.put("a/key", Slice.of(new byte[8_192_000]));
       } catch (InterruptedIOException late) {

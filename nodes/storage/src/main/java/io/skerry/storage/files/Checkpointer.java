@@ -4,6 +4,7 @@ import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.RetriedJob;
+import io.skerry.base.env.StoreNeed;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
@@ -425,10 +426,11 @@ public final class Checkpointer {
     List<String> flags = objects.flagsOf(manifest);
     upload(
         Loop.Pool.UPLOAD,
-        () -> {
-          manifest.save(services.files().kept().keeping(), key, origin);
-          return lower(flags);
-        },
+        StoreNeed.MANIFEST.of(
+            () -> {
+              manifest.save(services.files().kept().keeping(), key, origin);
+              return lower(flags);
+            }),
         left -> {
           left.forEach(workers.janitor()::deleteLater);
           prove(
@@ -495,10 +497,11 @@ public final class Checkpointer {
     String key = ManifestProofs.keyOf(manifest);
     upload(
         Loop.Pool.UPLOAD,
-        () -> {
-          services.context().store().put(key, Slice.EMPTY);
-          return key;
-        },
+        StoreNeed.MANIFEST.of(
+            () -> {
+              services.context().store().put(key, Slice.EMPTY);
+              return key;
+            }),
         _ -> onProven.run(),
         failure -> {
           putInDoubt = true;

@@ -3,6 +3,7 @@ package io.skerry.storage.files;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.env.StoreNeed;
 import io.skerry.storage.data.Snapshots;
 import io.skerry.storage.manifest.Holds;
 import io.skerry.storage.manifest.KeptTables;
@@ -212,23 +213,24 @@ public final class Janitor {
         .loop()
         .offload(
             Loop.Pool.IO,
-            () -> {
-              store.deleteAll(lapsed);
-              List<String> holds = Holds.list(store);
-              Set<String> held = new HashSet<>();
-              for (String hold : holds) {
-                List<String> folders = Holds.folders(hold, layout);
-                (Holds.isFirm(hold) ? yielding : patient)
-                    .stream()
-                        .filter(key -> folders.stream().anyMatch(key::startsWith))
-                        .forEach(held::add);
-              }
-              List<String> spared = keys.stream().filter(held::contains).toList();
-              List<String> doomed = keys.stream().filter(key -> !spared.contains(key)).toList();
-              doomed.forEach(services.files()::forget);
-              ObjectKeys.delete(store, doomed);
-              return new Outcome(holds, spared);
-            },
+            StoreNeed.SPARE.of(
+                () -> {
+                  store.deleteAll(lapsed);
+                  List<String> holds = Holds.list(store);
+                  Set<String> held = new HashSet<>();
+                  for (String hold : holds) {
+                    List<String> folders = Holds.folders(hold, layout);
+                    (Holds.isFirm(hold) ? yielding : patient)
+                        .stream()
+                            .filter(key -> folders.stream().anyMatch(key::startsWith))
+                            .forEach(held::add);
+                  }
+                  List<String> spared = keys.stream().filter(held::contains).toList();
+                  List<String> doomed = keys.stream().filter(key -> !spared.contains(key)).toList();
+                  doomed.forEach(services.files()::forget);
+                  ObjectKeys.delete(store, doomed);
+                  return new Outcome(holds, spared);
+                }),
             outcome -> {
               holdSeenNanos.keySet().retainAll(Set.copyOf(outcome.holds));
               outcome.holds.forEach(
@@ -270,10 +272,11 @@ public final class Janitor {
         .loop()
         .offload(
             Loop.Pool.IO,
-            () ->
-                new Found(
-                    ObjectKeys.list(store, layout.cluster(), region.region()),
-                    SharedFiles.list(store, layout, region.region(), forPurge)),
+            StoreNeed.SPARE.of(
+                () ->
+                    new Found(
+                        ObjectKeys.list(store, layout.cluster(), region.region()),
+                        SharedFiles.list(store, layout, region.region(), forPurge))),
             found -> {
               found.ofAncestors.garbage().forEach(this::deleteLater);
               if (!region.closed()) {

@@ -4,6 +4,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.env.StoreNeed;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.query.cache.ResultCache;
 import io.skerry.query.cache.StoredResults;
@@ -11,9 +12,11 @@ import io.skerry.storage.data.RegionData;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.services.Services;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -42,6 +45,9 @@ public final class ResultKeeper {
 
   private static final int HANDED_BYTES_MAX = 1 << 20;
 
+  /** They wait behind all other calls, so they must leave threads to the reads that fetch. */
+  private static final int LOADS_MAX = 16;
+
   private static final int ROUNDS_PER_FLUSH_AGE = 6;
   private static final int TURNS_PER_ROUND = 61;
 
@@ -55,6 +61,8 @@ public final class ResultKeeper {
   /** For each region, the checkpoint whose results are in the store or may be. */
   private final Map<Integer, Checkpoint> storedFor = new HashMap<>();
 
+  private final SequencedMap<Integer, Runnable> unloaded = new LinkedHashMap<>();
+  private int loads;
   private @Nullable Checkpointer storing;
   private long lastTurn;
 
@@ -121,20 +129,35 @@ public final class ResultKeeper {
   /** For a region that comes to this node, and has its manifest. */
   public void load(RegionData data) {
     Checkpoint checkpoint = data.checkpoint();
+    String key = ObjectKeys.resultsOf(checkpoint).orElse(null);
+    if (key != null && isOn()) {
+      unloaded.put(data.manifest().region(), () -> load(data, checkpoint, key));
+      loadNext();
+    }
+  }
+
+  private void loadNext() {
+    while (loads < LOADS_MAX && !unloaded.isEmpty()) {
+      unloaded.pollFirstEntry().getValue().run();
+    }
+  }
+
+  private void load(RegionData data, Checkpoint checkpoint, String key) {
     int region = data.manifest().region();
     ObjectStore store = services.context().store();
-    String key = ObjectKeys.resultsOf(checkpoint).orElse(null);
-    if (key == null || !isOn()) {
-      return;
-    }
+    loads++;
     offload(
         data,
-        () -> store.get(key).map(StoredResults::decode),
+        StoreNeed.SPARE.of(() -> store.get(key).map(StoredResults::decode)),
         found -> {
           if (found.isPresent()) {
             storedFor.put(region, checkpoint);
             inherit(data, found.get());
           }
+        },
+        () -> {
+          loads--;
+          loadNext();
         });
   }
 
@@ -150,15 +173,24 @@ public final class ResultKeeper {
   }
 
   private <T> void offload(RegionData data, Callable<T> job, Consumer<T> onDone) {
+    offload(data, job, onDone, () -> {});
+  }
+
+  private <T> void offload(RegionData data, Callable<T> job, Consumer<T> onDone, Runnable onEnd) {
     int region = data.manifest().region();
     services
         .loop()
         .offload(
             Loop.Pool.FETCH,
             job,
-            onDone,
-            failure ->
-                LOG.debug("region {}: its results are lost: {}", region, failure.toString()));
+            result -> {
+              onDone.accept(result);
+              onEnd.run();
+            },
+            failure -> {
+              LOG.debug("region {}: its results are lost: {}", region, failure.toString());
+              onEnd.run();
+            });
   }
 
   private void inherit(RegionData data, StoredResults results) {
@@ -201,14 +233,15 @@ public final class ResultKeeper {
     ObjectStore store = services.context().store();
     region.upload(
         Loop.Pool.UPLOAD,
-        () -> {
-          Optional<Slice> content = coding.get();
-          if (content.isPresent()) {
-            store.put(key, content.get());
-            stored.increment();
-          }
-          return content.isPresent();
-        },
+        StoreNeed.SPARE.of(
+            () -> {
+              Optional<Slice> content = coding.get();
+              if (content.isPresent()) {
+                store.put(key, content.get());
+                stored.increment();
+              }
+              return content.isPresent();
+            }),
         mayExist -> onEnded(region, checkpoint, mayExist),
         failure -> {
           LOG.debug("region {}: cannot store {}: {}", region.region(), key, failure.toString());

@@ -1,6 +1,7 @@
 package io.skerry.storage.region;
 
 import io.skerry.base.env.Loop;
+import io.skerry.base.env.StoreNeed;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.SeriesSnapshot.Prefetch;
 import io.skerry.storage.data.RegionData;
@@ -163,7 +164,7 @@ public final class CacheWarmer {
       placesTaken += job.places;
       loop.offload(
           Loop.Pool.FETCH,
-          () -> job.fetch.run(ScanGuard.NONE),
+          StoreNeed.SPARE.of(() -> job.fetch.run(ScanGuard.NONE)),
           _ -> {
             progressNanos = loop.nowNanos();
             onEnd(job, warming::onFetched);

@@ -1,6 +1,7 @@
 package io.skerry.storage.region;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.StoreNeed;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
@@ -156,7 +157,7 @@ final class Replayer {
               }
               pause(backoff.next(), this::describe);
             })
-        .start(MANIFEST_PATIENCE);
+        .start(StoreNeed.MANIFEST, MANIFEST_PATIENCE);
   }
 
   private void awaitOtherTables() {
@@ -202,7 +203,7 @@ final class Replayer {
               }
               pause(backoff.next(), this::describe);
             })
-        .start(TABLE_PATIENCE);
+        .start(StoreNeed.TABLE, TABLE_PATIENCE);
   }
 
   /**

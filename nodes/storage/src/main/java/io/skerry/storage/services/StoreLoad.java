@@ -3,6 +3,7 @@ package io.skerry.storage.services;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.env.StoreNeed;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -52,12 +53,12 @@ public final class StoreLoad<T> {
   }
 
   /** The copies are tried once the store has had this long. */
-  public void start(Duration storeFirst) {
+  public void start(StoreNeed need, Duration storeFirst) {
     patience = services.loop().after(storeFirst, this::tryCopies);
     ObjectStore store = services.files().kept().keeping();
     services
         .loop()
-        .offload(Loop.Pool.OPEN, () -> job.run(store), this::succeed, this::onStoreFailed);
+        .offload(Loop.Pool.OPEN, need.of(() -> job.run(store)), this::succeed, this::onStoreFailed);
   }
 
   /** Whether the store has answered that an object is missing, or has given a damaged one. */
