@@ -110,7 +110,16 @@ class ReadFuzzTest {
     String query = query(draw, 3);
     List<String> filters = Stream.generate(() -> selector(draw)).limit(draw.below(4)).toList();
     var times = new QueryTimes(0, 1000L * draw.count(), 1000);
-    return WideReads.isTakenCheaply(() -> prepare(query, filters, times));
+    try {
+      return WideReads.isTakenCheaply(() -> prepare(query, filters, times));
+    } catch (AssertionError | RuntimeException failure) {
+      List<String> shown = filters.stream().map(ReadFuzzTest::excerpt).toList();
+      throw new AssertionError(excerpt(query) + " with " + shown + " at " + times, failure);
+    }
+  }
+
+  private static String excerpt(String text) {
+    return "%.200s (%d characters)".formatted(text, text.length());
   }
 
   private static String selector(WideReads draw) {

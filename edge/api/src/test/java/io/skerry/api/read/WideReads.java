@@ -23,8 +23,11 @@ public record WideReads(IntUnaryOperator choices) {
   /** The most that a form may have. */
   private static final int LENGTH_MAX = 1 << 20;
 
-  private static final long ALLOCATED_BYTES_MAX = 1L << 30;
-  private static final Duration CPU_MAX = Duration.ofSeconds(10);
+  /** Code that the fuzzer has rewritten allocates about so many times as much. */
+  private static final int FACTOR = "1".equals(System.getenv("JAZZER_FUZZ")) ? 16 : 1;
+
+  private static final long ALLOCATED_BYTES_MAX = FACTOR * (1L << 30);
+  private static final Duration CPU_MAX = Duration.ofSeconds(10L * FACTOR);
 
   public int below(int bound) {
     return choices.applyAsInt(bound);
