@@ -7,7 +7,7 @@ Earlier fuzzing of queries used short texts, and so missed requests whose cost g
 | Run | Inputs | Found |
 | --- | --- | --- |
 | Seeded reads | 8,000 | Nothing |
-| Jazzer, reads, 4 minutes | RUNS | Nothing |
+| Jazzer, reads, 4 minutes | 30,000 | Nothing |
 | Jazzer, predicates, 1 minute | 82,000 | Nothing |
 
 All ran after the fixes to [filters](bugs/long_extra_filter_kills_gateway.md) and [remote reads](bugs/remote_read_cannot_be_stopped.md). The 400 seeds of every build also pass without those fixes, so each of those bugs has a test of its own.

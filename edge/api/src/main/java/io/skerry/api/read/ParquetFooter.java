@@ -15,6 +15,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.FileMetaData;
@@ -51,9 +52,9 @@ final class ParquetFooter {
   void add(Slice end) throws IOException {
     FileMetaData one = footerIn(end).setSchema(List.of());
     one.unsetColumn_orders();
-    RowGroup rowGroup = one.getRow_groups().getFirst();
+    RowGroup rowGroup = rowGroupOf(one);
     rowGroup.unsetOrdinal();
-    for (ColumnChunk chunk : rowGroup.getColumns()) {
+    for (ColumnChunk chunk : Objects.requireNonNull(rowGroup.getColumns())) {
       chunk.unsetColumn_index_offset();
       chunk.unsetColumn_index_length();
       chunk.unsetOffset_index_offset();
@@ -78,6 +79,10 @@ final class ParquetFooter {
     out.write(ParquetFileWriter.MAGIC);
   }
 
+  private static RowGroup rowGroupOf(FileMetaData footer) {
+    return Objects.requireNonNull(footer.getRow_groups()).getFirst();
+  }
+
   /** A file ends with its footer, that footer's length, and the format's mark. */
   private static FileMetaData footerIn(Slice end) throws IOException {
     int after = end.end() - Integer.BYTES - ParquetFileWriter.MAGIC.length;
@@ -95,7 +100,7 @@ final class ParquetFooter {
       byte[] plain = new byte[packed.plainLength];
       decompressor.decompress(packed.bytes, 0, packed.bytes.length, plain, 0, plain.length);
       try {
-        return Util.readFileMetaData(new ByteArrayInputStream(plain)).getRow_groups().getFirst();
+        return rowGroupOf(Util.readFileMetaData(new ByteArrayInputStream(plain)));
       } catch (IOException impossible) {
         throw new UncheckedIOException(impossible);
       }
