@@ -47,9 +47,6 @@ final class ScanAttempt {
    */
   private static final int THREAD_WAIT_DIVISOR = 8;
 
-  /** A site is in one region, and a zone seldom in more on one node. */
-  private static final int URGENT_REGIONS_MAX = 2;
-
   final ScanJob job;
   private final ScanServices services;
   private final Listener listener;
@@ -82,7 +79,7 @@ final class ScanAttempt {
     this.services = services;
     this.job = job;
     this.listener = listener;
-    boolean urgent = job.client.rank().isUrgent() && regionCount <= URGENT_REGIONS_MAX;
+    boolean urgent = job.client.rank().isUrgent() && job.scanClass.narrow();
     kind =
         urgent ? Kind.URGENT : regionCount >= job.settings.wideRegions() ? Kind.WIDE : Kind.USUAL;
     for (Pinned pinned : regions) {
@@ -424,7 +421,7 @@ final class ScanAttempt {
     }
     if (job.admitted && !placeTakenBack) {
       job.admitted = false;
-      services.longScans().leave(job.client);
+      services.longScans().leave(job.scanClass);
     }
   }
 

@@ -102,9 +102,13 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     begin(null);
   }
 
-  @Override
-  public ReadClient client() {
+  ReadClient client() {
     return client;
+  }
+
+  @Override
+  public ScanClass scanClass() {
+    return ScanClass.of(request);
   }
 
   @Override
@@ -182,7 +186,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
 
   private void endEmpty(List<ReadMessage.Refusal> refused, @Nullable ScanQueue admittedBy) {
     if (admittedBy != null) {
-      admittedBy.leave(client);
+      admittedBy.leave(scanClass());
     }
     if (!ended) {
       pages.refuse(refused, true);

@@ -9,16 +9,18 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ScanQueueTest {
-  private static final ReadClient RULES = new ReadClient(ReadClient.Rank.RULE, "", 0);
-  private static final ReadClient PANELS = ReadClient.UNKNOWN;
+  private static final ScanClass RULES =
+      new ScanClass(new ReadClient(ReadClient.Rank.RULE, "", 0), false);
+  private static final ScanClass SITES_RULES = new ScanClass(RULES.client(), true);
+  private static final ScanClass PANELS = new ScanClass(ReadClient.UNKNOWN, false);
   private static final int PLACES = 4;
 
   private boolean hasMemory = true;
   private final ScanQueue queue =
       new ScanQueue(PLACES, () -> hasMemory, Metrics.NONE.gauge("queued", ""));
-  private final List<ReadClient> admitted = new ArrayList<>();
+  private final List<ScanClass> admitted = new ArrayList<>();
 
-  private void arrive(ReadClient from, int count) {
+  private void arrive(ScanClass from, int count) {
     for (int scan = 0; scan < count; scan++) {
       if (queue.tryAdmit(from)) {
         admitted.add(from);
@@ -26,7 +28,7 @@ class ScanQueueTest {
         queue.enqueue(
             new ScanQueue.Waiter() {
               @Override
-              public ReadClient client() {
+              public ScanClass scanClass() {
                 return from;
               }
 
@@ -50,6 +52,18 @@ class ScanQueueTest {
     queue.leave(PANELS);
     queue.leave(RULES);
     assertThat(admitted).containsExactly(RULES);
+  }
+
+  @Test
+  void rulesOfSitesAndOfTheFleetTakeNoPlacesFromEachOther() {
+    arrive(RULES, 20);
+    arrive(SITES_RULES, 20);
+    assertThat(admitted).filteredOn(SITES_RULES::equals).hasSize(PLACES);
+
+    admitted.clear();
+    queue.leave(SITES_RULES);
+    queue.leave(RULES);
+    assertThat(admitted).containsExactly(SITES_RULES, RULES);
   }
 
   @Test
