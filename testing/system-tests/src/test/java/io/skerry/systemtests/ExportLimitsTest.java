@@ -64,6 +64,19 @@ class ExportLimitsTest {
         .hasLineCount(2);
   }
 
+  @Test
+  void selectorsAreChargedBeforeTheyAreParsed() throws Exception {
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      String selector = "match[]=meter_kwh{meter!~'" + "[a-z]".repeat(10_000) + "'}&";
+      var request =
+          HttpRequest.newBuilder(cluster.url().resolve("/api/v1/labels"))
+              .header("Content-Type", "application/x-www-form-urlencoded")
+              .POST(HttpRequest.BodyPublishers.ofString(selector.repeat(18)));
+      assertThat(http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body())
+          .contains("more than its 16 MiB");
+    }
+  }
+
   private static void writeOneFall() throws Exception {
     var lines = new StringBuilder();
     for (int meter = 0; meter < 3000; meter++) {

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class Parameters {
   static final String MAX_REVISION = "max_revision";
 
+  /** What a character of a selector can take, in short matchers or a compiled expression. */
+  static final int HEAP_PER_CHARACTER = 24;
+
   private static final Pattern PLAIN_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   private static final int SELECTORS_MAX = 1000;
   private static final int NUMBER_LENGTH_MAX = 40;
@@ -266,6 +269,17 @@ final class Parameters {
     return Stream.concat(
             exchange.parameters(name + "[]").stream(), exchange.parameters(name).stream())
         .toList();
+  }
+
+  /** What its selectors and filters can take once they are parsed. */
+  long selectorBytes() {
+    long length = 0;
+    for (String name : List.of("match[]", "match", Scope.PARAMETER, "extra_filters")) {
+      for (String text : exchange.parameters(name)) {
+        length += text.length();
+      }
+    }
+    return HEAP_PER_CHARACTER * length;
   }
 
   private List<List<Condition>> selectors(String name) {

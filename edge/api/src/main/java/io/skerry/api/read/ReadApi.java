@@ -344,6 +344,7 @@ public final class ReadApi {
     try (request;
         var _ = running.add(exchange, request, export)) {
       request.parameters().refuseUnsupported();
+      request.budget().reserve(request.parameters().selectorBytes());
       request.startDeadline(deadlines, export);
       job.run(request, beforeAnswer);
     } finally {

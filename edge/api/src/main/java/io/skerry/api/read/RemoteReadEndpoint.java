@@ -29,9 +29,6 @@ import java.util.stream.Stream;
  * sorted, and a storage node that dies meanwhile must not fail the client's rule.
  */
 final class RemoteReadEndpoint {
-  /** What the conditions take that are parsed from a character of short matchers. */
-  private static final int HEAP_PER_CHARACTER = 24;
-
   private final HttpExchange exchange;
   private final MemoryTurns turns;
   private final byte[] body;
@@ -68,7 +65,7 @@ final class RemoteReadEndpoint {
     List<Pipeline> pipelines = new ArrayList<>();
     List<Integer> counts = new ArrayList<>();
     for (RemoteReadRequest.Query query : queries) {
-      request.budget().reserve(HEAP_PER_CHARACTER * query.textLength());
+      request.budget().reserve(Parameters.HEAP_PER_CHARACTER * query.textLength());
       RangeCall range = rangeOf(query);
       List<ReadTask.Filter> own = filtersOf(query, range, request);
       filters.addAll(own);

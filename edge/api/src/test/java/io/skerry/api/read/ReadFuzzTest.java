@@ -49,7 +49,7 @@ class ReadFuzzTest {
     int seeds = Integer.getInteger("seeds", 400);
     long taken =
         IntStream.range(0, seeds)
-            .filter(seed -> isTaken(new WideReads(new Random(31L * seed << 16)::nextInt)))
+            .filter(seed -> isTaken(new WideReads(new Random((31L * seed) << 16)::nextInt)))
             .count();
     assertThat(taken).isBetween(seeds / 10L, seeds * 9L / 10);
   }
