@@ -73,11 +73,11 @@ class TakeoverTest {
   void afterAWholeRestartEachNodeKeepsItsRegions(boolean slowStart) {
     long epochs = cluster.epochs();
     List<SimHost> storage = cluster.world.hosts(Role.STORAGE);
-    storage.forEach(SimHost::kill);
+    storage.forEach(SimHost::losePower);
     cluster.world.hosts(Role.CONTROLLER).forEach(SimHost::kill);
     cluster.world.host("l1").pause();
     cluster.start(active);
-    cluster.run(5_000);
+    cluster.run(40_000);
     cluster.world.host("l1").resume();
     cluster.await("a controller", 5_000, () -> cluster.controllers.get(active.id()).active());
     for (SimHost node : storage) {
