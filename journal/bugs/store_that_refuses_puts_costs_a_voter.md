@@ -4,6 +4,6 @@
 
 **Cause.** A reading of the store was taken as proof that a change of members could be stored. The logged pair counts at once, and only a put can call it off.
 
-**Fix.** A leader also needs a put of its node's probe to have succeeded in the last 2 s. That runs beside the reading, at most twice a second, and only while a voter is failing or to be replaced. A store that begins to refuse within those 2 s can still leave a pair, as an outage can.
+**Fix.** A leader also needs a put of its node's probe to have succeeded in the last 2 s. That runs beside the reading, at most twice a second, and only while a voter is failing or to be replaced. A leader whose probes keep failing says so, and the controller has another lead. A store that begins to refuse within those 2 s can still leave a pair, as an outage can.
 
 **Test.** `DemotionTest.nobodyIsDemotedWhileTheObjectStoreRefusesPuts`, with good, old and empty disks.

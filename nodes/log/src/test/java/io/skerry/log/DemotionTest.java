@@ -2,6 +2,8 @@ package io.skerry.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.cluster.Role;
+import io.skerry.log.members.Directory;
 import io.skerry.log.members.StoredMembership;
 import io.skerry.log.raft.PeerMessage;
 import io.skerry.log.state.Membership;
@@ -162,7 +164,8 @@ class DemotionTest {
     world.store().failPuts(_ -> true);
     world.network().isolate(third);
     client.write(lease, 5, 100);
-    world.runFor(FIVE_SECONDS);
+    assertThat(world.runUntil(FIVE_SECONDS, () -> cluster.leaderStatus(0).voters().size() < 3))
+        .isFalse();
     world.network().heal();
     world.runFor(FIVE_SECONDS);
     cluster.host(partner).losePower();
@@ -177,6 +180,26 @@ class DemotionTest {
     cluster.start(partner);
     cluster.awaitReady();
     assertThat(client.takeOver(0).committed).isEqualTo(6);
+  }
+
+  /** The controller then has another node lead, whose puts may work. */
+  @Test
+  void aNodeThatWouldDemoteAndCannotPutSaysSo() {
+    Directory directory =
+        world
+            .addHost(Role.LOG, "l4")
+            .start(
+                context -> {
+                  var own = new Directory(context, () -> {});
+                  context.loop().every(Duration.ofMillis(100), own::tick);
+                  context.loop().every(Duration.ofMillis(100), own::mayPublish);
+                  return own;
+                });
+    assertThat(world.runUntil(Duration.ofSeconds(10), directory::storeless)).isFalse();
+    world.store().failPuts(_ -> true);
+    assertThat(world.runUntil(Duration.ofSeconds(10), directory::storeless)).isTrue();
+    world.store().failPuts(_ -> false);
+    assertThat(world.runUntil(FIVE_SECONDS, () -> !directory.storeless())).isTrue();
   }
 
   @Test

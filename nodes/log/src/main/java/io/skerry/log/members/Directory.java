@@ -58,7 +58,8 @@ public final class Directory {
   private RegionLayout wantedLayout;
   private int freshTicks;
   private int writableTicks;
-  private int ticksSinceProbe = TICKS_BETWEEN_READS;
+  private int ticksSinceProbe = FRESH_TICKS;
+  private int ticksUnwritable;
   private boolean probing;
   private boolean known;
   private boolean wanted;
@@ -115,11 +116,13 @@ public final class Directory {
   private void onProbed(int trustedTicks) {
     probing = false;
     writableTicks = trustedTicks;
+    ticksUnwritable = trustedTicks > 0 ? 0 : ticksUnwritable;
   }
 
   /** Whether it has for seconds tried in vain to read the store, or to change members there. */
   public boolean storeless() {
-    return Math.max(ticksUnread, ticksUnpublished) >= TICKS_UNTIL_STORELESS;
+    return Math.max(ticksUnread, Math.max(ticksUnpublished, ticksUnwritable))
+        >= TICKS_UNTIL_STORELESS;
   }
 
   /** Every log node that has ever started, running or not. */
@@ -222,7 +225,8 @@ public final class Directory {
     wanted |= ++ticksSinceRead >= TICKS_UNTIL_STALE;
     freshTicks = Math.max(0, freshTicks - 1);
     writableTicks = Math.max(0, writableTicks - 1);
-    ticksSinceProbe = Math.min(TICKS_BETWEEN_READS, ticksSinceProbe + 1);
+    ticksSinceProbe = probing ? 0 : Math.min(FRESH_TICKS, ticksSinceProbe + 1);
+    ticksUnwritable = ticksSinceProbe < FRESH_TICKS && writableTicks == 0 ? ticksUnwritable + 1 : 0;
     ticksForRetry = Math.max(0, ticksForRetry - 1);
     ticksUnread = wanted || reading ? ticksUnread + 1 : 0;
     ticksUnpublished = !publishing.isEmpty() || ticksForRetry > 0 ? ticksUnpublished + 1 : 0;
