@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
 import io.skerry.rows.BatchBuilder;
@@ -87,6 +88,39 @@ class IndexerTest {
     rig.lead("s2", 0);
     assertThat(seriesOf("s2", "m3") + seriesOf("s2", "m70")).isEqualTo(2);
     assertThat(rig.host("s2").metrics().sum("skerry_file_fetches_total")).isBetween(3.0, 12.0);
+  }
+
+  @Test
+  void aFollowerHasAForecastsSettledFileAndVolumeBeforeTheStoreGoes() {
+    long today = Duration.ofMillis(rig.node("s1").services().loop().wallMillis()).toDays();
+    BatchBuilder batch = new BatchBuilder();
+    for (long day : new long[] {today - 3, today - 2, today + 1}) {
+      batch.point("kwh", Map.of("meter", "m"), Duration.ofDays(day).toNanos(), 1L);
+    }
+    rig.sender.write(0, batch.build());
+    rig.await("the write", rig.sender::idle);
+    rig.flush(0);
+    rig.order("s2", new RegionOrder.Follow(0));
+    rig.runMillis(60_000);
+    assertThat(rig.manifest(0).files()).noneMatch(FileInfo::provisional);
+    assertThat(rig.manifest(0).volumes()).isNotEmpty();
+
+    store.setErrorChance(1);
+    rig.lead("s2", 0);
+    long nowNanos = Duration.ofMillis(rig.node("s1").services().loop().wallMillis()).toNanos();
+    try (SeriesSnapshot region = rig.pin("s2", 0, false).orElseThrow()) {
+      assertThat(
+              region
+                  .open(
+                      new Selection(
+                          List.of(),
+                          nowNanos,
+                          nowNanos + Duration.ofDays(2).toNanos(),
+                          Selection.Need.ALL_POINTS),
+                      ScanGuard.NONE)
+                  .next())
+          .isTrue();
+    }
   }
 
   @Test

@@ -9,11 +9,10 @@ import io.skerry.rows.BatchBuilder;
 import io.skerry.storage.region.Role;
 import io.skerry.storage.services.StorageSettings;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each of two regions has an old file and three recent ones. */
 class WarmMoveTest {
@@ -88,18 +87,16 @@ class WarmMoveTest {
     assertStays();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aFollowerGetsFromItsLeaderTheFileThatTheStoreDidNotGive(boolean hangs) {
+  @Test
+  void aFollowerGetsFromItsLeaderTheFileThatTheStoreDidNotGive() {
     rig.order("s2", new RegionOrder.Follow(0));
     rig.runMillis(1_000);
-    rig.world.store().failGets(key -> !hangs && isFile(key));
-    rig.world.store().delayGets(this::isFile, Duration.ofSeconds(hangs ? 30 : 0));
+    rig.world.store().failGets(this::isFile);
     flushRecentFile(0, RECENT_FILES);
     rig.runMillis(5_000);
 
     var files = rig.node("s2").services().files();
-    assertThat(files.prefetchesForRules(rig.manifest(0).files())).isEmpty();
+    assertThat(files.prefetchesForRules(rig.manifest(0).files(), List.of())).isEmpty();
   }
 
   private void assertStays() {

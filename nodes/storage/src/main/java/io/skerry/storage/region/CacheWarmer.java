@@ -101,7 +101,10 @@ public final class CacheWarmer {
   }
 
   private List<Job> jobsFor(RegionData data, UnaryOperator<Prefetch> wrap) {
-    return services.files().prefetchesForRules(data.manifest().files()).stream()
+    return services
+        .files()
+        .prefetchesForRules(data.manifest().files(), data.manifest().volumes())
+        .stream()
         .map(
             file ->
                 new Job(wrap.apply(file), file.wholeBytes() < SMALL_BYTES ? 1 : PLACES_OF_LARGE))

@@ -4,9 +4,9 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
-import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.cache.KeptObjects;
 import io.skerry.lsm.cache.KeptObjects.Cached;
+import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.services.Services;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -138,11 +138,12 @@ public final class PeerCopies {
       channel.send(to, new CopyMessage.Listed(question.id(), List.of()));
       return;
     }
-    List<FileInfo> files = region.data().manifest().files();
+    Manifest manifest = region.data().manifest();
     List<String> toOpen = region.data().objectsToOpen();
     onDisk(
         () -> {
-          List<Cached> objects = new ArrayList<>(services.files().cachedRecent(files));
+          List<Cached> objects =
+              new ArrayList<>(services.files().cachedRecent(manifest.files(), manifest.volumes()));
           objects.addAll(kept.describe(toOpen).reversed());
           return objects;
         },
