@@ -270,11 +270,11 @@ class NewTopicTest {
         world.runFor(Duration.ofMillis(10));
       }
       assertThat(operator.finishedSplits()).isOne();
-      if (problems.removeIf(problem -> namesASlowDisk(problem, costs))) {
-        // That node loses topic 0, whose followers then have to answer their new leader.
-        problems.removeIf(
-            problem -> problem.what().equals("One more failure could stop writes to log topic 0."));
-      }
+      // A slow node then loses its topics, whose followers have to answer their new leader.
+      int beforeSlow = (int) problems.stream().takeWhile(it -> !namesASlowDisk(it, costs)).count();
+      problems
+          .subList(beforeSlow, problems.size())
+          .removeIf(it -> namesASlowDisk(it, costs) || it.what().startsWith("One more failure"));
       assertThat(problems).as("seed %d", seed).isEmpty();
     }
   }
