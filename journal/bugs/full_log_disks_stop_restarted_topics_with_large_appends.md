@@ -4,4 +4,4 @@
 
 **Cause.** A recovery must copy the best log's uncommitted appends before it votes, and [cannot drop them](full_followers_stop_restarted_topic.md). The room that is held for that is nine sixteenths of the reserve, whatever is in flight.
 
-**Not tried.** Bounding what is in flight over all topics by that room. Other files can fill a disk at any moment, so the bound would apply to empty disks too, and limit every cluster's writes. The script of this name shows the bug.
+**Not tried.** Bounding what is in flight over all topics by that room. Other files can fill a disk at any moment, so the bound would apply to empty disks too, and limit every cluster's writes. The script of this name showed the bug in four of five runs.
