@@ -190,16 +190,18 @@ final class Parameters {
     return text(name)
         .map(
             value -> {
-              BigDecimal seconds = decimal(value);
-              long millis =
-                  seconds == null
-                      ? Durations.parseMillis(value)
-                      : toMillis(seconds, RoundingMode.DOWN);
+              long millis = millisOf(value);
               if (millis <= 0) {
                 throw invalid(name, Labels.quote(value) + " is not a duration of at least 1 ms");
               }
               return millis;
             });
+  }
+
+  /** Not positive unless the text is a duration of at least a millisecond. */
+  static long millisOf(String duration) {
+    BigDecimal seconds = decimal(duration);
+    return seconds == null ? Durations.parseMillis(duration) : toMillis(seconds, RoundingMode.DOWN);
   }
 
   /** A duration of which zero asks for the default, as if it were missing. */

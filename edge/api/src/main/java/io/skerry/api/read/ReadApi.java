@@ -23,7 +23,9 @@ import io.skerry.runtime.security.Access;
 import io.skerry.series.retention.RetentionGaps;
 import io.skerry.series.retention.RolledUpTimes;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
@@ -151,6 +153,12 @@ public final class ReadApi {
     exportEndpoint = new ExportEndpoint(queryEndpoints, settings.memoryBytes());
     deadlines.setRemoveOnCancelPolicy(true);
     Stream.of(QueryException.Kind.values()).map(Outcome::of).forEach(this::failures);
+  }
+
+  /** How long a read with this {@code timeout} may take. Empty if it is missing or is refused. */
+  public static Optional<Duration> timeLimit(String timeout) {
+    long millis = Parameters.millisOf(timeout);
+    return millis > 0 ? Optional.of(Duration.ofMillis(millis)) : Optional.empty();
   }
 
   /** Has these tokens' failures show 0 until they have one, so that a monitor sees the first. */

@@ -1,6 +1,6 @@
 package io.skerry.cli.admin;
 
-import io.skerry.promql.syntax.Durations;
+import io.skerry.api.read.ReadApi;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.WholeFile;
 import java.io.FileDescriptor;
@@ -12,12 +12,10 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -150,23 +148,13 @@ public final class ExportCommand extends AdminCommand {
             parameter("precision", precision),
             parameter("exact", Boolean.toString(format().equals("json")))));
     try (InputStream in =
-        client.export(gateway(), String.join("&", query), timeLimit(), ExportCommand::warn)) {
+        client.export(
+            gateway(), String.join("&", query), ReadApi.timeLimit(timeout), ExportCommand::warn)) {
       withProgress(() -> save(in), () -> "exported %,d bytes".formatted(bytes.get()));
     }
     return new Result(
         JsonNodeFactory.instance.objectNode().put("bytes", bytes.get()),
         "exported %,d bytes".formatted(bytes.get()));
-  }
-
-  /** It is read as the gateway reads it, which refuses what it cannot. */
-  private Optional<Duration> timeLimit() {
-    long millis =
-        timeout.matches("\\d+\\.?\\d*|\\.\\d+")
-            ? (long) (Double.parseDouble(timeout) * 1000)
-            : Durations.parseMillis(timeout);
-    return millis > 0
-        ? Optional.of(Duration.ofMillis(Math.min(millis, Long.MAX_VALUE / 2)))
-        : Optional.empty();
   }
 
   private static void warn(String text) {
