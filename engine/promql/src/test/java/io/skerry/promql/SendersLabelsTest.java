@@ -103,6 +103,26 @@ class SendersLabelsTest {
         .containsExactly(hash.isEmpty() ? "{}=6.0" : "{sdk=\"r\"}=6.0");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "r"})
+  void infosMatchersDoNotPutAnotherResourceInPlaceOfASeriesOwn(String hash) {
+    Labels service = Labels.of("job", "shop", "otel_resource", hash);
+    List<Labels> resources =
+        List.of(
+            service.with("host", "h2").with("tariff", "night"),
+            service.with("host", "h1"),
+            service.with("host", "h2"),
+            service.with("host", "h3").with("tariff", "day"));
+    for (int index = 0; index < resources.size(); index++) {
+      store.add(resources.get(index).with("__name__", "m"), 0, 1 << index);
+      store.add(resources.get(index).with("__name__", "target_info"), 0, 1);
+    }
+    assertThat(describe(run(store, "sum by (tariff) (info(m, {tariff='night'}))", true)))
+        .containsExactly("{tariff=\"night\"}=1.0");
+    assertThat(describe(run(store, "sum by (tariff) (info(m, {tariff=~'.+'}))", true)))
+        .containsExactlyInAnyOrder("{tariff=\"night\"}=1.0", "{tariff=\"day\"}=8.0");
+  }
+
   /** A look at each pair would take minutes. */
   @Test
   @Timeout(60)

@@ -30,7 +30,9 @@ final class InfoPlanner {
     var rows = planner.planVector(input, times);
     List<Expr.Shift> shifts =
         shifts(input).distinct().map(each -> each.orElse(Expr.Shift.NONE)).toList();
-    var all = new Expr.Selector(matchers, shifts.size() == 1 ? shifts.getFirst() : Expr.Shift.NONE);
+    // A series' own info must be seen even if it does not match, or another would take its place.
+    List<Matcher> read = matchers.stream().filter(InfoLabels::selectsWholeTargets).toList();
+    var all = new Expr.Selector(read, shifts.size() == 1 ? shifts.getFirst() : Expr.Shift.NONE);
     var needed = (Expr.Selector) planner.filters().carry(input, InfoLabels.IDENTITY, all);
     var infos = planner.rows(planner.latest(needed, RangeFunction.LATEST_TIMESTAMP, times));
     return new VectorPlan.Local(

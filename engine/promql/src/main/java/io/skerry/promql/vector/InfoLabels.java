@@ -36,10 +36,16 @@ public final class InfoLabels {
     this.budget = budget;
   }
 
+  /** Whether a matcher takes all of the info series that could describe a series, or none. */
+  public static boolean selectsWholeTargets(Matcher matcher) {
+    return matcher.onMetricName() || List.of("instance", "job").contains(matcher.name());
+  }
+
   /**
    * Adds the labels.
    *
-   * @param infos in order of their labels, with the time of the latest point for a value
+   * @param infos all that pass the matchers which {@link #selectsWholeTargets}, in order of their
+   *     labels, with the time of the latest point for a value
    */
   public List<Row> enrich(List<Row> rows, List<Row> infos) {
     Map<Labels, List<Row>> byTarget = new HashMap<>();
@@ -65,11 +71,15 @@ public final class InfoLabels {
                   _ ->
                       new TargetInfos(
                           byTarget.getOrDefault(RESOURCE.of(own), List.of()), own, budget));
-          divide(row, ofTarget.of(own), result);
+          divide(row, ofTarget.of(own).stream().filter(this::matches).toList(), result);
         }
       }
       return result.rows();
     }
+  }
+
+  private boolean matches(Row info) {
+    return onData.stream().allMatch(matcher -> matcher.matches(info.labels()));
   }
 
   /** Adds a series for each set of info series that is in force at some step of a row. */
