@@ -15,3 +15,7 @@ The requests are the same, and the manual promises the second. Micrometer never 
 **Left.** A last delta that equals its step looks like a resend, and one in a million others gets the same nanosecond. Any other sender's second delta replaces its first, as the script `second_delta_of_step_replaces_first` shows.
 
 **Test.** `ExactNamesTest.micrometersLastDeltaIsKeptBesideItsStepAndAResendIsNot`.
+
+An independent check found the argument sound for two deltas of one interval, but not for a second whose interval is empty. [That is now fixed](sdk_deltas_of_one_tick_overwrite.md).
+An independent check found the adapted script stricter in its sum and its resend. It is narrower by the SDK's name, which Micrometer's source does send.
+An independent test found Micrometer's moved deltas right in range queries, after a flush, in a delete at their millisecond, and through an export in nanoseconds. An export in milliseconds is refused on import if it has both.

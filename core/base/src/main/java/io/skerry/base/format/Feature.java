@@ -60,7 +60,7 @@ public enum Feature {
   /** OTLP's command lines get a digest under either naming, and the same in either encoding. */
   ALL_COMMAND_LINES_DIGESTED(7),
 
-  /** Micrometer's deltas are dated by their values, so that its last does not replace a step. */
+  /** An SDK's deltas that may share a time are dated by their values, so that both are kept. */
   LAST_DELTAS_KEPT(7),
 
   /** A hello has a hash of the cluster's id. 0.9.0 would take it for another cluster's. */

@@ -48,6 +48,8 @@ final class OtlpPoint {
   /** Each kind has its time in this field, and both distributions their count and sum in these. */
   private static final int TIME = NumberDataPoint.TIME_UNIX_NANO_FIELD_NUMBER << 3 | FIXED_64;
 
+  private static final int START =
+      NumberDataPoint.START_TIME_UNIX_NANO_FIELD_NUMBER << 3 | FIXED_64;
   private static final int COUNT = HistogramDataPoint.COUNT_FIELD_NUMBER << 3 | FIXED_64;
   private static final int SUM = HistogramDataPoint.SUM_FIELD_NUMBER << 3 | FIXED_64;
 
@@ -74,6 +76,7 @@ final class OtlpPoint {
   private int attributesTo;
 
   long nanos;
+  private long startNanos;
 
   /** Whether it says that its series has ended. */
   boolean stale;
@@ -104,12 +107,15 @@ final class OtlpPoint {
    * Moves it on within its millisecond, by a hash of its numbers. A resend then replaces it, and a
    * delta with other numbers for the same time is kept beside it. No release may change the hash.
    */
-  void dateByValue() {
+  void dateByValue(Repeats repeats) {
+    if (stale
+        || nanos >= Long.MAX_VALUE - NANOS_PER_MILLI
+        || !repeats.mayShare(startNanos, nanos)) {
+      return;
+    }
     HashStream64 hash = Hashing.xxh3_64().hashStream().putLong(value).putLong(count);
     hash.putLongs(amounts.values, 0, amounts.count);
-    if (!stale && nanos % NANOS_PER_MILLI == 0 && nanos < Long.MAX_VALUE - NANOS_PER_MILLI) {
-      nanos += Math.floorMod(hash.getAsLong(), NANOS_PER_MILLI);
-    }
+    nanos += Math.floorMod(hash.getAsLong(), NANOS_PER_MILLI - nanos % NANOS_PER_MILLI);
   }
 
   void readNumber(int start, int end) {
@@ -121,6 +127,7 @@ final class OtlpPoint {
         case AS_DOUBLE, AS_INT -> readValue(tag == AS_INT);
         case NUMBER_FLAGS -> readFlags();
         case TIME -> nanos = in.readFixed64();
+        case START -> startNanos = in.readFixed64();
         default -> in.skip(tag, end);
       }
     }
@@ -160,6 +167,7 @@ final class OtlpPoint {
     attributesFrom = 0;
     attributesTo = 0;
     nanos = 0;
+    startNanos = 0;
     stale = false;
     value = 0;
     hasValue = false;
@@ -178,6 +186,7 @@ final class OtlpPoint {
   private void readDistributionField(int tag, int end) {
     switch (tag) {
       case TIME -> nanos = in.readFixed64();
+      case START -> startNanos = in.readFixed64();
       case COUNT -> count = in.readFixed64();
       case SUM -> readValue(false);
       default -> in.skip(tag, end);

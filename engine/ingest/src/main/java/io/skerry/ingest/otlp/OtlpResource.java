@@ -28,17 +28,12 @@ import java.util.stream.Stream;
  * @param onSeries the other labels of its series
  * @param onInfo the other labels of its {@code target_info}, or none if it gets no such series
  * @param isOneProcess whether it says enough that no other process has the same
- * @param repeatsLastStep whether it is Micrometer's, which on closing sends the deltas of the
- *     unfinished step with the times of the step before
+ * @param repeats which of its deltas may have the time of another
  */
 record OtlpResource(
-    LabelSet service,
-    LabelSet onSeries,
-    LabelSet onInfo,
-    boolean isOneProcess,
-    boolean repeatsLastStep) {
+    LabelSet service, LabelSet onSeries, LabelSet onInfo, boolean isOneProcess, Repeats repeats) {
   static final OtlpResource NONE =
-      new OtlpResource(LabelSet.NONE, LabelSet.NONE, LabelSet.NONE, false, false);
+      new OtlpResource(LabelSet.NONE, LabelSet.NONE, LabelSet.NONE, false, Repeats.NONE);
 
   private static final String HASH_LABEL = "otel_resource";
 
@@ -85,14 +80,17 @@ record OtlpResource(
         !instance.isEmpty()
             || attributes.has(FUNCTION_INSTANCE)
             || (attributes.has(PID) && PLACES.stream().anyMatch(attributes::has));
-    boolean repeatsLastStep = attributes.has(SDK, MICROMETER);
+    Repeats repeats =
+        attributes.has(SDK, MICROMETER)
+            ? Repeats.ANY
+            : attributes.has(SDK) ? Repeats.INSTANTS : Repeats.NONE;
     LabelSet all = attributes.labels();
     Predicate<Label> describes =
         label -> isDescribing(label.name()) && !routing.test(new String(label.name(), UTF_8));
     LabelSet description = naming == OtlpNaming.EXACT ? all.only(describes) : LabelSet.NONE;
     if (description.size() == 0) {
       return new OtlpResource(
-          service, all, service.size() == 0 ? LabelSet.NONE : all, isOneProcess, repeatsLastStep);
+          service, all, service.size() == 0 ? LabelSet.NONE : all, isOneProcess, repeats);
     }
     Slice text = description.key();
     long hash = Partitioner.hash(text.array(), text.offset(), text.length());
@@ -100,7 +98,7 @@ record OtlpResource(
         LabelSet.of(HASH_LABEL, HexFormat.of().toHexDigits(hash))
             .over(all.only(describes.negate()));
     LabelSet shown = description.only(label -> !CommandLines.isKey(Slice.of(label.name())));
-    return new OtlpResource(service, onSeries, onSeries.over(shown), isOneProcess, repeatsLastStep);
+    return new OtlpResource(service, onSeries, onSeries.over(shown), isOneProcess, repeats);
   }
 
   private static boolean isDescribing(byte[] name) {

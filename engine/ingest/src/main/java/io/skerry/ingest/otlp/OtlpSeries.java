@@ -45,7 +45,7 @@ final class OtlpSeries {
   private final OtlpNamesakes owners = new OtlpNamesakes();
 
   private OtlpNamesakes.@Nullable Claim claim;
-  private boolean datesByValue;
+  private Repeats repeats = Repeats.NONE;
 
   /** The current point's attributes, and its labels once they have been needed. */
   private Slice pointAttributes = Slice.EMPTY;
@@ -96,11 +96,11 @@ final class OtlpSeries {
    * Takes what holds for the points that follow.
    *
    * @param translated its names, if another metric's can be the same
-   * @param byValue whether they need {@link OtlpPoint#dateByValue}
+   * @param ofTimes which of them need {@link OtlpPoint#dateByValue}
    */
-  void beginMetric(OtlpNamesakes.@Nullable Claim translated, boolean byValue) {
+  void beginMetric(OtlpNamesakes.@Nullable Claim translated, Repeats ofTimes) {
     claim = translated;
-    datesByValue = byValue;
+    repeats = ofTimes;
   }
 
   void addNumber(Names names, OtlpPoint point) throws Flaw {
@@ -210,9 +210,7 @@ final class OtlpSeries {
     pointAttributes = point.attributes();
     attributeTag = tag;
     pointLabels = null;
-    if (datesByValue) {
-      point.dateByValue();
-    }
+    point.dateByValue(repeats);
     int group = pointGroup();
     if (claim != null && !point.stale) {
       checkOwner(claim, rows.key(group));

@@ -217,9 +217,9 @@ final class OtlpWalk {
       metric = named.names;
       series.beginMetric(
           naming == OtlpNaming.PROMETHEUS ? named.claim : null,
-          kind == Kind.DELTA
-              && resource.repeatsLastStep()
-              && settings.has(Feature.LAST_DELTAS_KEPT));
+          kind == Kind.DELTA && settings.has(Feature.LAST_DELTAS_KEPT)
+              ? resource.repeats()
+              : Repeats.NONE);
       if (has(POINTS, end)) {
         checkNamesakes(name, named.claim);
       }

@@ -145,6 +145,32 @@ class ExactNamesTest {
         .isEqualTo(60_000_000_000L);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {60_000_000_000L, 60_000_123_400L})
+  void anSdksSecondDeltaInOneTickOfItsClockIsKept(long end) {
+    var sdk = Map.of("service.instance.id", "i", "telemetry.sdk.name", "opentelemetry");
+    for (String type : List.of("sum", "histogram")) {
+      assertThat(timeOfDelta(sdk, type, 1, end, 5)).isEqualTo(end);
+      assertThat(timeOfDelta(sdk, type, end, end, 5))
+          .isBetween(end + 1, 60_000_999_999L)
+          .isEqualTo(timeOfDelta(sdk, type, end, end, 5))
+          .isNotEqualTo(timeOfDelta(sdk, type, end, end, 0));
+      // A hand-written sender may give both times one value, and correct a point.
+      assertThat(timeOfDelta(PROCESS, type, end, end, 5)).isEqualTo(end);
+    }
+  }
+
+  private long timeOfDelta(
+      Map<String, String> resource, String type, long start, long end, int amount) {
+    String data =
+        """
+        '%s':{'aggregationTemporality':1,
+          'dataPoints':[{'startTimeUnixNano':%d,'timeUnixNano':%d,'%s':%d}]}
+        """
+            .formatted(type, start, end, type.equals("sum") ? "asInt" : "count", amount);
+    return parse(resource, metric("orders", data)).rows().nanos(0);
+  }
+
   /** Each request is parsed by itself, as by different gateways. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
