@@ -40,5 +40,5 @@ I expected the table's memory to be the obstacle. It is packed, and only the way
 
 Writes to another region of the same node wait too, as they did in 0.9.0. With 10 labels their longest wait was 1.2 to 2.2 s in two runs, against 0.5 to 0.9 s in one run of 0.9.0. With 32 it was 2.1 to 3.4 s, against 2.5 to 2.7 s.
 
-The gateway's loop and the leader's each spell out all keys in one turn. So the bound on a request fell from 512 MiB to 256, which a default batch of nothing but histograms meets at 2 KB of labels.
+The leader then spelled out all keys in one turn, and the bound on a request was 256 MiB. That [failed healthy nodes over](bugs/large_otlp_batch_fails_over_healthy_node.md), so it now takes many turns, and the bound is 512 MiB as in 0.9.0. The gateway still takes one.
 Other writes pay one test of a flag.

@@ -11,3 +11,5 @@ Found by an independent test of security. A reader who could reach a node's port
 **Left.** Whoever noted an older cluster's id before the finalize, or reads its logs, still has its key.
 
 **Test.** `TcpNetworkTest.aHelloHidesTheClustersIdAndIsTakenByANodeThatStillTellsIt`.
+
+An independent test restarted each node of a real 0.9.0 into this release, finalized under load and went on killing nodes, and all connected. In a new cluster no role's hello had the id.

@@ -12,3 +12,5 @@ A resource with no hash is known by the series having all of its labels. Other i
 **Cost.** A series is compared with those info series of its job that share its value of the label which varies most. The first version compared it with all, which is quadratic for a fleet. A sum that has dropped the labels which tell resources apart still gets the newest of those that fit best.
 
 **Test.** `SendersLabelsTest.infoGivesNoSeriesTheLabelsOfAnotherResourceOrDb` and `infoOfAScrapedTargetIsThatOfItsDb`.
+
+An independent test found its script's case right, but [not a query with matchers](info_matcher_gives_other_resources_labels.md).

@@ -21,3 +21,7 @@ A name depends only on its request. So keeping two spellings apart moves or refu
 **Cost.** Senders log that warning at each export until the choice is made. Under Prometheus' names each point costs a hash of its labels.
 
 **Test.** `OtlpTest.aPointInTheSeriesOfAnEarlierMetricIsLeftOut` and `ExactNamesTest.untilANamingIsChosenNoTwoSpellingsShareASeriesUntold`. The script `prometheus_names_merge_across_requests` shows what is open.
+
+An independent check found the earlier attempt real and the argument sound. A naming that depends on one request and keeps every lone sender's series must merge what it merges today, and one with a memory meets [two histories](otlp_metric_names_merge.md) with the same requests. It saw no fix, so this stays a loss.
+An independent check found the adapted script unchanged but for its path through 0.9.0. It holds only by the warning, so it does not show a fix.
+An independent check found `twoMetricsThatGetOneName…` as strict. `aPointInTheSeriesOfAnEarlierMetricIsLeftOut` did not say which point is kept, and now does.

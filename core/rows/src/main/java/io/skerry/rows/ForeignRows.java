@@ -82,7 +82,7 @@ public final class ForeignRows {
 
   /** Numbers one text ahead of {@link #number}. If it is new, {@code definitions} takes it. */
   public void define(int text, Numbering own, ByteWriter definitions) {
-    var _ = own.number(texts, text, definitions);
+    var _ = own.number(texts, text, definitions, /* remembers= */ true);
   }
 
   /** Reads rows, whose numbers must be below a limit, and returns the size of their values. */

@@ -139,7 +139,8 @@ public final class Numbering {
     return number(rows, text, definitions, false);
   }
 
-  private int number(HashedRows rows, int text, ByteWriter definitions, boolean remembers) {
+  /** With {@code remembers}, a later look-up needs only the text's hash. */
+  int number(HashedRows rows, int text, ByteWriter definitions, boolean remembers) {
     long low = rows.digests[Digests.WORDS * text + Digests.LOW];
     long high = rows.digests[Digests.WORDS * text + Digests.HIGH];
     int number = NumberSlots.find(slots, low, high);

@@ -101,7 +101,7 @@ class DecodedCostTest {
   @Test
   void aCollectorsBatchOfHistogramsIsTakenEvenByOneRegionOfASmallGateway() {
     var resource = ResourceMetrics.newBuilder();
-    addAttribute(resource, "os.description", "x".repeat(1800));
+    addAttribute(resource, "os.description", "x".repeat(2000));
     var histogram =
         resource.addScopeMetricsBuilder().addMetricsBuilder().setName("h").getHistogramBuilder();
     histogram.setAggregationTemporality(AggregationTemporality.AGGREGATION_TEMPORALITY_CUMULATIVE);

@@ -1,5 +1,7 @@
 package io.skerry.storage;
 
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
@@ -49,12 +51,17 @@ final class Sender {
   private final NumberedFrameWriter frames = new NumberedFrameWriter();
   private final Set<Long> incarnationsHeard = new HashSet<>();
   private boolean superseded;
+  private boolean packsKeys;
 
   Sender(NodeContext context, long generation) {
     this.context = context;
     this.generation = generation;
     channel = context.network().open(WriteMessage.PROTOCOL, this::receive);
     context.loop().every(Duration.ofMillis(50), () -> streams.keySet().forEach(this::sendAgain));
+  }
+
+  void packKeys() {
+    packsKeys = true;
   }
 
   /** The label value of this sender's series. */
@@ -186,7 +193,14 @@ final class Sender {
           while (frames.wantsSample()) {
             frames.addSample(rows.key(frames.rowToSample(rows.count())));
           }
-          new Numbering().write(rows, 0, rows.count(), frames.definitions(), frames.rows());
+          if (packsKeys) {
+            frames.packDefinitions();
+          }
+          var texts = new ByteWriter();
+          new Numbering().write(rows, 0, rows.count(), texts, frames.rows());
+          for (var in = new ByteReader(texts.slice()); in.hasRemaining(); ) {
+            frames.define(in.readSized());
+          }
           frames.endPart();
           Slice packed = Slice.of(frames.parts().toArray());
           channel.send(

@@ -54,10 +54,21 @@ public final class NumberedFrameReader {
 
   /** Throws {@link MalformedException} if the framing is broken, or a number is not defined. */
   public void read(WriteMessage.Frame frame) {
+    var _ = read(frame, /* unpacks= */ true);
+  }
+
+  /** The same, but gives up at packed definitions, which may be far more work than their size. */
+  public boolean readUnlessPacked(WriteMessage.Frame frame) {
+    return read(frame, /* unpacks= */ false);
+  }
+
+  private boolean read(WriteMessage.Frame frame, boolean unpacks) {
     clear();
     cut = frame.cut();
     for (reset(frame.parts()); in.hasRemaining(); ) {
-      readPart();
+      if (!readPart(unpacks)) {
+        return false;
+      }
     }
     requests = frame.requests();
     for (ByteReader next = new ByteReader(requests); next.hasRemaining(); ) {
@@ -71,6 +82,7 @@ public final class NumberedFrameReader {
       }
       heads[part * PART_INTS + REQUEST] = offset + 1;
     }
+    return true;
   }
 
   /** Lets go of the frame. */
@@ -191,7 +203,7 @@ public final class NumberedFrameReader {
         in.array(), heads[part * PART_INTS + SAMPLE], heads[part * PART_INTS + SAMPLE_BYTES]);
   }
 
-  private void readPart() {
+  private boolean readPart(boolean unpacks) {
     int at = parts() * PART_INTS;
     if (at + 2 * PART_INTS > heads.length) {
       heads = Arrays.copyOf(heads, 2 * heads.length);
@@ -209,7 +221,9 @@ public final class NumberedFrameReader {
         textBytes == 1
             && new Slice(in.array(), in.position(), 1).equals(NumberedFrameWriter.PACKED);
     heads[at + IS_PACKED] = packed ? 1 : 0;
-    if (packed) {
+    if (packed && !unpacks) {
+      return false;
+    } else if (packed) {
       in.skip(textBytes);
       rows.readPackedTexts(in.readSized());
     } else {
@@ -226,6 +240,7 @@ public final class NumberedFrameReader {
     if (spelledTexts(parts - 1) > 0) {
       removeMalformed(parts - 1);
     }
+    return true;
   }
 
   private void removeMalformed(int part) {

@@ -64,6 +64,7 @@ class OtlpNamesTest {
       assertThat(seriesOf("jobs_bytes_total"))
           .contains("process_command_line")
           .doesNotContain("hunter2");
+      assertThat(skerry("otlp", "--names", "exact")).contains("(exact)");
     }
   }
 

@@ -183,7 +183,7 @@ public final class Output {
   }
 
   private void checkLimits() {
-    int spelledMax = mayBeAbridged ? RegionShares.SPELLED_BYTES_MAX : rowsBytesMax;
+    int spelledMax = mayBeAbridged ? Limits.SPELLED_BYTES : rowsBytesMax;
     if (mayBeAbridged && rows.heapBytes() > rowsBytesMax) {
       throw BodyException.overLimit("the memory for the request's rows", rowsBytesMax, "bytes");
     } else if (rows.batchBytes() > spelledMax) {

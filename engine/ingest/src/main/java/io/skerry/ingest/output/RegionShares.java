@@ -12,9 +12,6 @@ import io.skerry.rows.Rows;
  * are packed if need be, since each bucket repeats its resource and no sender can foresee that.
  */
 final class RegionShares {
-  /** Of rows that may be packed. A gateway and a leader spell each key out, in one turn. */
-  static final int SPELLED_BYTES_MAX = 256 << 20;
-
   private RegionShares() {}
 
   /**

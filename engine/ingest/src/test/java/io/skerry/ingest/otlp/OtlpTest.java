@@ -376,6 +376,9 @@ class OtlpTest {
     assertThat(Point.all(parsed))
         .filteredOn(point -> point.metric().equals("req_open"))
         .hasSize(2 - rejected);
+    assertThat(Point.all(parsed).contains(new Point("req_open", Map.of(), 1, 1L)))
+        .as("the later metric's point is kept")
+        .isEqualTo(rejected == 0);
   }
 
   @ParameterizedTest

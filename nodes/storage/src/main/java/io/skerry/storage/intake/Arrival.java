@@ -7,6 +7,7 @@ import io.skerry.rows.DeltaRowsWriter;
 import io.skerry.rows.Digests;
 import io.skerry.write.NumberedFrameReader;
 import io.skerry.write.WriteMessage;
+import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ public final class Arrival {
 
   private final NumberedFrameReader parts;
   private final DeltaRowsWriter deltas = new DeltaRowsWriter();
+
+  /** The parts that found memory when their first texts were numbered. */
+  private final BitSet begun = new BitSet();
 
   private ByteWriter definitions = new ByteWriter();
   private ByteWriter rows = new ByteWriter();
@@ -31,7 +35,7 @@ public final class Arrival {
   }
 
   /**
-   * Takes a frame in hand, or throws {@link MalformedException}.
+   * Takes in hand the frame that {@link #parts} has read.
    *
    * @param receiptsTo who is to get the log's receipts; null if this node will acknowledge
    */
@@ -40,7 +44,6 @@ public final class Arrival {
       Gateways.Session from,
       @Nullable Recipient receiptsTo,
       boolean pastDeadline) {
-    parts.read(next);
     frame = next;
     session = from;
     recipient = receiptsTo;
@@ -50,6 +53,7 @@ public final class Arrival {
   /** Lets go of the frame. */
   public void end() {
     parts.clear();
+    begun.clear();
     frame = null;
     spelledNumbers = Slice.EMPTY;
     if (entry.array().length > KEPT_BYTES) {
@@ -61,6 +65,14 @@ public final class Arrival {
 
   public NumberedFrameReader parts() {
     return parts;
+  }
+
+  void markBegun(int part) {
+    begun.set(part);
+  }
+
+  boolean isBegun(int part) {
+    return begun.get(part);
   }
 
   /** Empty between parts. */

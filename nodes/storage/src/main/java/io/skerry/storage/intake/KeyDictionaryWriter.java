@@ -81,6 +81,9 @@ final class KeyDictionaryWriter {
 
   private int firstUnrepeated;
 
+  /** Whether texts have got numbers since the last part's entry. */
+  private boolean definedAhead;
+
   /** See {@link #takeCopies}. */
   private List<Slice> copies = List.of();
 
@@ -316,16 +319,16 @@ final class KeyDictionaryWriter {
         numbers.slice(0, Integer.BYTES * request.texts()));
   }
 
-  /** Whether {@link #defineAhead} must come before a part's {@link #write}. */
+  /** Whether all of a part's texts must pass {@link #defineAhead} before its {@link #write}. */
   boolean mustDefineAhead(NumberedFrameReader parts, int part) {
     return parts.isPacked(part) && parts.bytes(part) > memory.definitionsPerRegionBytes();
   }
 
   /**
-   * The entries that number a part's new texts, each twice, a page at a time and packed. They add
-   * no point, so the part's own entry is small and still has all of its rows.
+   * The entries that number the new ones among some of a part's texts, each twice, a page at a time
+   * and packed. They add no point, so the part's own entry is small and still has all of its rows.
    */
-  List<Slice> defineAhead(NumberedFrameReader parts, int part, int nextId) {
+  List<Slice> defineAhead(NumberedFrameReader parts, int part, int from, int to, int nextId) {
     if (!ofTable) {
       // A manifest may have to spell provisional texts out, and so many would end them anyway.
       end();
@@ -333,12 +336,12 @@ final class KeyDictionaryWriter {
     Numbering numbering = open(nextId);
     List<Slice> entries = new ArrayList<>();
     ByteWriter page = new ByteWriter();
-    for (int text = 0; text < parts.spelledTexts(part); page.reset()) {
+    for (int text = from; text < to; page.reset()) {
       int first = unrepeated.length() > 0 ? firstUnrepeated : numbering.count();
       page.write(unrepeated);
       unrepeated = Slice.EMPTY;
       int repeatedBytes = page.size();
-      while (text < parts.spelledTexts(part) && page.size() < memory.pageBytes()) {
+      while (text < to && page.size() < memory.pageBytes()) {
         parts.define(part, text++, numbering, page);
       }
       definedBytes += page.size() - repeatedBytes;
@@ -349,7 +352,22 @@ final class KeyDictionaryWriter {
         start = Start.NOTHING;
       }
     }
+    definedAhead = true;
+    measure();
     return entries;
+  }
+
+  /** Ends numbers that a part has filled ahead of an entry which it then did not get. */
+  void endIfLeftFull() {
+    if (definedAhead && own != null && isFull(own)) {
+      end();
+    }
+  }
+
+  private boolean isFull(Numbering numbering) {
+    return numbering.isFull(
+        services.settings().tableTexts(),
+        ofTable ? memory.tableTextBytes() : memory.definitionsPerRegionBytes());
   }
 
   /** The numbering of the next entry, which takes this id if it {@link #begin}s. */
@@ -411,11 +429,9 @@ final class KeyDictionaryWriter {
       PartEntry.write(entry, frame, begin(), new PartEntry.Place(id, from), definitions, rows);
     }
     start = Start.NOTHING;
-    boolean grown = defines || parts.isPacked(part);
-    if (grown
-        && numbering.isFull(
-            services.settings().tableTexts(),
-            ofTable ? memory.tableTextBytes() : memory.definitionsPerRegionBytes())) {
+    boolean grown = defines || definedAhead;
+    definedAhead = false;
+    if (grown && isFull(numbering)) {
       end();
     } else if (grown || repeats || (translates() && parts.spelledTexts(part) > 0)) {
       measure();

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * entries are not applied as they commit but later, and reads wait for that instead.
  */
 public final class RegionWritePath {
+  /** With fewer, applying them would take most turns, while later frames wait. */
+  private static final int PAGES_PER_STEP = 8;
+
   // For each gateway slot, what this epoch knows of the newest generation that it has seen there.
   private static final int GENERATION = 0;
   private static final int LOGGED_CUT = 1;
@@ -242,11 +245,7 @@ public final class RegionWritePath {
       from.tell(new WriteMessage.Superseded(region));
     } else if (arrival.cut() <= streams[stream + LOGGED_CUT]) {
       onRepeat(from, arrival.cut(), streams[stream + COMMITTED_CUT]);
-    } else if (arrival.parts().previousCut(part) > streams[stream + LOGGED_CUT]
-        || (vouched != null && !vouched.contains(from.identity()))
-        || arrival.late()
-        || !memory.mayLog()
-        || !numbers.canWrite(arrival, part)) {
+    } else if (mustWait(arrival, part, stream)) {
       metrics.partsDropped.increment();
       from.tell(new WriteMessage.Wait(region));
     } else {
@@ -256,6 +255,42 @@ public final class RegionWritePath {
         uncheckedThrough = logged;
       }
     }
+  }
+
+  private boolean mustWait(Arrival arrival, int part, int stream) {
+    return arrival.parts().previousCut(part) > streams[stream + LOGGED_CUT]
+        || (vouched != null && !vouched.contains(arrival.session().identity()))
+        || arrival.late()
+        // A part's own definitions must not turn it away, or it would start again for ever.
+        || !(memory.mayLog() || arrival.isBegun(part))
+        || !numbers.canWrite(arrival, part);
+  }
+
+  /**
+   * Numbers a few pages of a part's texts, so that {@link #accept} has less to do. Returns the next
+   * text, or their count if nothing more is to be done ahead.
+   */
+  public int prepare(Arrival arrival, int part, int text) {
+    NumberedFrameReader parts = arrival.parts();
+    int texts = parts.spelledTexts(part);
+    Gateways.Session from = arrival.session();
+    int stream = from.slot() * LONGS_PER_SLOT;
+    if (text == 0) {
+      numbers.endIfLeftFull();
+    }
+    if (!numbers.mustDefineAhead(parts, part)
+        || (!isChecked(stream, from) && !check(stream, from))
+        || arrival.cut() <= streams[stream + LOGGED_CUT]
+        || mustWait(arrival, part, stream)) {
+      return texts;
+    }
+    long perStep =
+        Math.max(1, (long) texts * PAGES_PER_STEP * memory.pageBytes() / parts.bytes(part));
+    int end = (int) Math.min(texts, text + perStep);
+    arrival.markBegun(part);
+    stateNumbers();
+    defineAhead(parts, part, text, end);
+    return end;
   }
 
   /** Answers a gateway that has had no word of a part. */
@@ -319,18 +354,29 @@ public final class RegionWritePath {
     }
   }
 
-  private void log(Arrival arrival, int part) {
+  private void stateNumbers() {
     if (numbers.hasUnstated()) {
       numbers.stateNumbers(nextNumbering()).forEach(entry -> append(entry, null, 0));
       onDefining();
     }
+  }
+
+  private void defineAhead(NumberedFrameReader parts, int part, int from, int to) {
     long definedBefore = numbers.definedBytes();
+    numbers
+        .defineAhead(parts, part, from, to, nextNumbering())
+        .forEach(each -> append(each, null, 0));
+    onDefining();
+    addedBytes += numbers.definedBytes() - definedBefore;
+  }
+
+  private void log(Arrival arrival, int part) {
+    stateNumbers();
     if (numbers.mustDefineAhead(arrival.parts(), part)) {
-      numbers
-          .defineAhead(arrival.parts(), part, nextNumbering())
-          .forEach(each -> append(each, null, 0));
-      onDefining();
+      // The numbers may have started again since it was prepared.
+      defineAhead(arrival.parts(), part, 0, arrival.parts().spelledTexts(part));
     }
+    long definedBefore = numbers.definedBytes();
     Slice entry = arrival.encode(part, numbers, numbers.begin() ? nextNumbering() : 0);
     if (arrival.frame().ranked()) {
       PartEntry.markRanked(entry);

@@ -4,6 +4,7 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.logclient.Recipient;
@@ -13,9 +14,13 @@ import io.skerry.storage.intake.RegionWritePath;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
 import io.skerry.storage.services.StorageMetrics;
+import io.skerry.storage.services.Turns;
 import io.skerry.write.NumberedFrameReader;
 import io.skerry.write.WriteMessage;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +43,12 @@ public final class WriteService {
   private final MemoryBudget memory;
   private final Log log;
   private final Arrival arrival;
+  private final Turns turns;
+
+  /** Whether a packed frame is in hand. Later messages keep their order behind it. */
+  private boolean unpacking;
+
+  private final Deque<Runnable> waiting = new ArrayDeque<>();
 
   /** Keeps the reads that warm the cache from being dropped. */
   @SuppressWarnings("UnusedVariable")
@@ -50,6 +61,7 @@ public final class WriteService {
     memory = services.memory();
     log = services.log();
     arrival = new Arrival(services.hasher());
+    turns = new Turns(context.loop());
     intakes = new RegionWritePath[context.cluster().regions()];
     this.regions = regions;
     this.onFirstFrame = onFirstFrame;
@@ -75,7 +87,9 @@ public final class WriteService {
   }
 
   private void receive(Address from, WriteMessage message) {
-    if (message instanceof WriteMessage.Numbered(var frame) && validSlot(frame.slot())) {
+    if (unpacking) {
+      waiting.add(() -> receive(from, message));
+    } else if (message instanceof WriteMessage.Numbered(var frame) && validSlot(frame.slot())) {
       takeApart(from, frame);
     } else if (message instanceof WriteMessage.Inquiry inquiry && validSlot(inquiry.slot())) {
       answer(heardFrom(from, inquiry.slot(), inquiry.generation()), inquiry.parts());
@@ -122,14 +136,89 @@ public final class WriteService {
   }
 
   private void takeApart(Address from, WriteMessage.Frame frame) {
-    Gateways.Session session = heardFrom(from, frame.slot(), frame.generation());
     try {
-      Recipient recipient = memory.mayHearLate() ? session.recipient() : null;
-      arrival.begin(frame, session, recipient, gateways.clock().hasPassed(frame.deadline()));
+      if (!arrival.parts().readUnlessPacked(frame)) {
+        unpack(from, frame);
+        return;
+      }
     } catch (MalformedException e) {
-      LOG.warn("dropped a frame from {}: {}", from, e.getMessage());
+      drop(from, e);
       return;
     }
+    handOut(from, frame);
+  }
+
+  private void drop(Address from, MalformedException cause) {
+    LOG.warn("dropped a frame from {}: {}", from, cause.getMessage());
+  }
+
+  /** Its keys may take seconds, and a node that is silent for one counts as down. */
+  private void unpack(Address from, WriteMessage.Frame frame) {
+    unpacking = true;
+    context
+        .loop()
+        .offload(
+            Loop.Pool.JOURNAL,
+            () -> {
+              arrival.parts().read(frame);
+              return new Unpacked(from, frame);
+            },
+            turns::add,
+            failure -> {
+              if (!(failure instanceof MalformedException malformed)) {
+                throw new IllegalStateException("could not read a frame", failure);
+              }
+              drop(from, malformed);
+              resume();
+            });
+  }
+
+  private void resume() {
+    unpacking = false;
+    while (!unpacking && !waiting.isEmpty()) {
+      waiting.removeFirst().run();
+    }
+  }
+
+  /**
+   * A packed frame that has been read. Its keys are numbered in steps, and then it is handed out.
+   */
+  private final class Unpacked implements BooleanSupplier {
+    private final Address from;
+    private final WriteMessage.Frame frame;
+    private int part;
+    private int text;
+
+    Unpacked(Address from, WriteMessage.Frame frame) {
+      this.from = from;
+      this.frame = frame;
+    }
+
+    @Override
+    public boolean getAsBoolean() {
+      var _ = begin(from, frame);
+      for (NumberedFrameReader parts = arrival.parts(); part < parts.parts(); part++, text = 0) {
+        RegionWritePath intake = intakeOf(parts.region(part));
+        if (intake != null
+            && (text = intake.prepare(arrival, part, text)) < parts.spelledTexts(part)) {
+          return true;
+        }
+      }
+      handOut(from, frame);
+      resume();
+      return false;
+    }
+  }
+
+  private Gateways.Session begin(Address from, WriteMessage.Frame frame) {
+    Gateways.Session session = heardFrom(from, frame.slot(), frame.generation());
+    Recipient recipient = memory.mayHearLate() ? session.recipient() : null;
+    arrival.begin(frame, session, recipient, gateways.clock().hasPassed(frame.deadline()));
+    return session;
+  }
+
+  private void handOut(Address from, WriteMessage.Frame frame) {
+    Gateways.Session session = begin(from, frame);
     NumberedFrameReader parts = arrival.parts();
     @Nullable RegionWritePath[] byPart = new RegionWritePath[parts.parts()];
     for (int part = 0; part < byPart.length; part++) {

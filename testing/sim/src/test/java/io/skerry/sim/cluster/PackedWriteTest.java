@@ -36,7 +36,9 @@ final class PackedWriteTest {
     NONE,
     MOVE,
     SPLIT,
-    POWER_LOSS
+    POWER_LOSS,
+    CUT_OFF,
+    FLUSH
   }
 
   private static final Duration PATIENCE = ofSeconds(60);
@@ -68,17 +70,20 @@ final class PackedWriteTest {
       expected.put(row % SERIES, (double) row);
     }
     int[] largestFrame = {0};
+    boolean[] cutOff = {false};
     world
         .network()
         .addFilter(
             (_, _, sent) -> {
               if (sent instanceof WriteMessage.Numbered(var frame)) {
                 largestFrame[0] = Math.max(largestFrame[0], frame.parts().length());
+                return !cutOff[0];
               }
               return true;
             });
     var random = new Random(fault.ordinal());
     for (int round = 0; round < ROUNDS; round++) {
+      cutOff[0] = fault == Fault.CUT_OFF;
       write(round);
       world.runFor(ofMillis(random.nextInt(12)));
       switch (fault) {
@@ -95,6 +100,13 @@ final class PackedWriteTest {
               RegionLayout.load(world.cluster(), world.store()).leaves().min().orElseThrow();
           operator.await(new AdminRequest.Split(region), PATIENCE, this::succeeded);
         }
+        case CUT_OFF -> {
+          assertThat(awaitResult()).isInstanceOf(WriteResult.InDoubt.class);
+          assertThat(stored(round)).isEmpty();
+          cutOff[0] = false;
+          write(round);
+        }
+        case FLUSH -> operator.await(new AdminRequest.FlushAll(false), PATIENCE, this::succeeded);
         case POWER_LOSS -> {
           for (SimHost host : world.hosts(Role.STORAGE)) {
             host.losePower();
