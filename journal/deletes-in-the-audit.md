@@ -35,6 +35,6 @@ So `follows:N` is a condition. The delete runs only if N is still the latest lin
 ## Cost
 
 - Up to 22 bytes in each line of the audit, from format level 7. The settings stop growing, and keep the keys that they had at the finalize.
-- The first delete after a takeover reads the whole audit, 16 pages at a time, and other changes of the settings wait for it. A page has about 50 deletes or more. A repeat of an old delete reads a 64th of it, and many repeats together can read it all.
-- A damaged page is passed over with a warning, so its deletes could run again. To refuse instead would stop every delete for good.
+- The first delete after a takeover reads the whole audit, 16 pages at a time, and later deletes wait for it. That took [6 to 17 s for 105,000 deletes](bugs/first_delete_holds_up_settings.md). A page has about 50 deletes or more. A repeat of an old delete reads a 64th of it, and many repeats together can read it all.
+- Each page with keys is [stored twice](bugs/damaged_audit_page_lets_delete_run_again.md). If both are damaged it is passed over with a warning, so its deletes could run again. To refuse instead would stop every delete for good.
 - Until the finalize no run has an id to follow, so `skerry delete` passes the 409 on and needs `--request-id`. What 0.9.0 has already forgotten stays forgotten.

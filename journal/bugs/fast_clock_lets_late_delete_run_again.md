@@ -9,3 +9,5 @@
 **Fix.** Keys no longer age. [The audit remembers each delete](../deletes-in-the-audit.md), which has the options and the cost.
 
 **Test.** `RequestIdsTest.noDeleteIsForgottenWhateverTheClockSaysAndHoweverManyFollow`, and `beforeTheFinalizeADeleteIsRefusedRatherThanAnotherForgotten`.
+
+An independent check found that the test removed from `RemovalLimitsTest` asserted only the keys' hours, which are no longer kept. `beforeTheFinalizeADeleteIsRefusedRatherThanAnotherForgotten` checks that the keys outlast the finalize.

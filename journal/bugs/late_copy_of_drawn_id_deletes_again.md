@@ -9,3 +9,5 @@
 **Fix.** The 409 offers an id that [names the run which it follows](../deletes-in-the-audit.md#running-a-delete-again), and the command uses that.
 
 **Test.** `DeleteRefusalsTest.aLateCopyOfTheCommandsSecondRunTakesNothing` and `RequestIdsTest.aDeleteThatFollowsARunIsRefusedOnceAnotherHas`.
+
+An independent test compared 573 exports with a model, after 241 deletes with random selectors on `db`, 178 copies, 87 runs by `follows:`, 18 purges and 17 kills. All agreed.

@@ -9,3 +9,5 @@
 **Fix.** [The audit remembers each delete](../deletes-in-the-audit.md), which has the options and the cost.
 
 **Test.** `RequestIdsTest.noDeleteIsForgottenWhateverTheClockSaysAndHoweverManyFollow`, and `beforeTheFinalizeADeleteIsRefusedRatherThanAnotherForgotten`.
+
+An independent check found the two replaced tests of `RequestIdsTest` stricter: they asserted that keys are forgotten, and now that none is. An independent test sent copies at each step of an upgrade from 0.9.0, with a controller rolled back, and in a restored cluster. All 57 checks held. [A damaged page](damaged_audit_page_lets_delete_run_again.md) did not.

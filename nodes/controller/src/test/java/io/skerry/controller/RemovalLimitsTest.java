@@ -3,10 +3,13 @@ package io.skerry.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.SettingsStore;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.controller.process.ControllerSettings;
 import io.skerry.series.Matcher;
+import io.skerry.series.retention.AuditLine;
+import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Lapses;
@@ -15,6 +18,7 @@ import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.RetentionGaps;
 import io.skerry.series.retention.Selector;
 import io.skerry.testkit.SimHost;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -105,6 +109,24 @@ class RemovalLimitsTest {
     cluster.start(controller);
 
     assertThat(bytesAllocatedIn(3_000)).isLessThan(4 * before);
+  }
+
+  @Test
+  void otherChangesDoNotWaitWhileANewControllerReadsTheAudit() throws IOException {
+    var store = cluster.world.store();
+    String page = AuditLog.store(store, new AuditLog.Page(List.of(AuditLine.ofPurge(1, 1, ""))));
+    SettingsStore.update(store, old -> old.with(AuditLog.RECENT, AuditLog.Page.EMPTY.after(page)));
+    cluster.restartControllers();
+    cluster.run(10_000);
+    store.delayGets(AuditLog::isPage, Duration.ofSeconds(4));
+
+    var deletion = new Deletion(List.of(Selector.of(List.of(Matcher.equal("id", "x")))), 0, 1);
+    cluster.send(new AdminRequest.Delete(deletion, Deletes.Reach.EVERYWHERE));
+    cluster.run(500);
+    cluster.send(new AdminRequest.ChangeRetention(RetentionChange.period(3_600_000), true, false));
+    cluster.await("the change", 2_000, () -> !retention().equals(Retention.KEEP_ALL));
+    cluster.await(
+        "the delete", 10_000, () -> cluster.gateway.settings().get(Deletes.SETTING).lastId() > 0);
   }
 
   private long bytesAllocatedIn(int millis) {

@@ -31,6 +31,9 @@ import java.util.stream.Stream;
 public final class AuditLog {
   public static final String PREFIX = "cluster/audit/";
 
+  /** Has each page with request keys again, since a delete that is forgotten can run twice. */
+  private static final String COPIES = "cluster/audit-copies/";
+
   /**
    * Some lines, oldest first.
    *
@@ -94,7 +97,35 @@ public final class AuditLog {
     int checksum = Bytes.crc32c(bytes.array(), bytes.offset(), bytes.length() - Integer.BYTES);
     String key = "%s-%08x".formatted(keyOf(page.lines.getLast().id()), checksum);
     store.put(key, bytes);
+    if (page.lines.stream().anyMatch(line -> !line.requestKeys().isEmpty())) {
+      store.put(copyOf(key), bytes);
+    }
     return key;
+  }
+
+  private static String copyOf(String page) {
+    return COPIES + page.substring(PREFIX.length());
+  }
+
+  /** The {@link #pages}, and those of which only the copy is left. */
+  public static List<String> pagesOrCopies(ObjectStore store) throws IOException {
+    Stream<String> copied =
+        store.list(COPIES).stream().map(copy -> PREFIX + copy.substring(COPIES.length()));
+    return Stream.concat(pages(store).stream(), copied.filter(AuditLog::isPage))
+        .distinct()
+        .toList();
+  }
+
+  /** Those of some pages that are sound, or have a sound copy, by their keys. */
+  public static Map<String, Page> soundPagesOrCopies(ObjectStore store, List<String> keys)
+      throws IOException {
+    Map<String, Page> pages = soundPages(store, keys);
+    for (String key : keys) {
+      if (!pages.containsKey(key)) {
+        soundPages(store, List.of(copyOf(key))).values().forEach(copy -> pages.put(key, copy));
+      }
+    }
+    return pages;
   }
 
   /** Stores a whole audit, oldest first. Returns the key of its last page, or empty. */
@@ -127,7 +158,7 @@ public final class AuditLog {
   }
 
   /** Those of some pages that are neither missing nor damaged, by their keys and in their order. */
-  public static Map<String, Page> soundPages(ObjectStore store, List<String> keys)
+  private static Map<String, Page> soundPages(ObjectStore store, List<String> keys)
       throws IOException {
     Map<String, byte[]> found = store.getAll(keys);
     Map<String, Page> pages = new LinkedHashMap<>();

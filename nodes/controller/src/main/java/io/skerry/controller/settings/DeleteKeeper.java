@@ -3,6 +3,7 @@ package io.skerry.controller.settings;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.format.Feature;
 import io.skerry.control.admin.AdminReply;
@@ -16,6 +17,7 @@ import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.settings.DeleteBooks.Refusal;
+import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import java.io.IOException;
 import java.time.Duration;
@@ -52,6 +54,7 @@ public final class DeleteKeeper {
   private static final int EAGER_TICKS = 2 * Ticks.PER_SECOND;
 
   private static final int REGIONS_NAMED = 3;
+  private static final String AUDIT_UNREAD = "cannot read the audit, which tells what has run: ";
 
   private enum Goal {
     /** Every region has the tombstone. */
@@ -81,7 +84,6 @@ public final class DeleteKeeper {
   private final RegionMap regions;
   private final SettingsKeeper settings;
   private final AuditWriter audit;
-  private final PastDeletes past;
   private final LateSweeps lateSweeps;
   private final TraceKeeper traces;
   private final ServingKeeper serving;
@@ -101,6 +103,7 @@ public final class DeleteKeeper {
   /** By region: what its purge was last said to wait for, and on which node. */
   private final Map<Integer, String> awaited = new HashMap<>();
 
+  private PastDeletes past;
   private Deletes deletes = Deletes.NONE;
   private DeleteBacklog backlog = DeleteBacklog.SETTING.fallback();
   private long version;
@@ -112,6 +115,7 @@ public final class DeleteKeeper {
   private long waitingForFollowersSince = -1;
   private boolean storing;
   private boolean recording;
+  private boolean readingAudit;
 
   public DeleteKeeper(
       ControllerContext around,
@@ -142,9 +146,39 @@ public final class DeleteKeeper {
       return;
     }
     asked.add(new Asked(call, request, onDone));
-    if (!recording) {
-      recordAsked();
+    recordWhenReady();
+  }
+
+  /** Reads a whole audit first, since within a change of the settings that would hold up others. */
+  private void recordWhenReady() {
+    if (recording || readingAudit || asked.isEmpty()) {
+      return;
     }
+    String lastPage = past.needsRefill() ? settings.current().get(AuditLog.RECENT).previous() : "";
+    if (lastPage.isEmpty() || !around.context().formats().has(Feature.AUDITED_REQUESTS)) {
+      recordAsked();
+      return;
+    }
+    readingAudit = true;
+    PastDeletes stale = past;
+    around
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> stale.refilled(lastPage),
+            filled -> {
+              readingAudit = false;
+              past = filled;
+              if (!recording) {
+                recordAsked();
+              }
+            },
+            failure -> {
+              readingAudit = false;
+              List<Asked> refused = List.copyOf(asked);
+              asked.clear();
+              refused.forEach(each -> each.refuse(AUDIT_UNREAD + failure));
+            });
   }
 
   public void purge(Call call, Consumer<AdminReply> onDone) {
@@ -295,10 +329,11 @@ public final class DeleteKeeper {
     List<Asked> batch = List.copyOf(asked);
     asked.clear();
     List<Verdict> verdicts = new ArrayList<>();
+    PastDeletes known = past;
     change(
         books -> {
           verdicts.clear();
-          recall(books, batch);
+          recall(books, batch, known);
           for (Asked each : batch) {
             Optional<Refusal> refusal = books.add(each.call, each.request);
             verdicts.add(new Verdict(refusal, books.runToFollow(each.request.deletion())));
@@ -311,16 +346,15 @@ public final class DeleteKeeper {
           } else {
             batch.forEach(each -> each.onDone.accept(reply));
           }
-          recordAsked();
+          recordWhenReady();
         });
   }
 
-  private void recall(DeleteBooks books, List<Asked> batch) {
+  private static void recall(DeleteBooks books, List<Asked> batch, PastDeletes past) {
     try {
       books.recall(batch.stream().map(Asked::request).toList(), past);
     } catch (IOException failure) {
-      throw new SettingsKeeper.Refusal(
-          Failed.Kind.UNAVAILABLE, "cannot read the audit, which tells what has run: " + failure);
+      throw new SettingsKeeper.Refusal(Failed.Kind.UNAVAILABLE, AUDIT_UNREAD + failure);
     }
   }
 

@@ -62,13 +62,15 @@ final class PastDeletes {
     if (left.isEmpty()) {
       return found;
     }
-    if (!catchUp(recent.previous())) {
+    if (needsRefill() || !catchUp(recent.previous())) {
       refill(recent.previous());
     }
     long groups = left.stream().mapToLong(this::groupsWith).reduce(0, (a, b) -> a | b);
     if (groups != 0) {
       List<String> pages =
-          AuditLog.pages(store).stream().filter(name -> (groupOf(name) & groups) != 0).toList();
+          AuditLog.pagesOrCopies(store).stream()
+              .filter(name -> (groupOf(name) & groups) != 0)
+              .toList();
       read(pages, (_, page) -> note(page, left, found));
     }
     return found;
@@ -88,7 +90,7 @@ final class PastDeletes {
   private boolean catchUp(String last) throws IOException {
     String name = last;
     while (!name.equals(newest)) {
-      if (newest == null || name.isEmpty()) {
+      if (name.isEmpty()) {
         return false;
       }
       try {
@@ -100,12 +102,26 @@ final class PastDeletes {
       }
     }
     newest = last;
-    return words.length == WORDS_MAX || keys <= (long) KEYS_PER_WORD * words.length;
+    return true;
+  }
+
+  /** Whether the next look-up would read the whole audit. It does not block. */
+  boolean needsRefill() {
+    return newest == null
+        || (words.length < WORDS_MAX && keys > (long) KEYS_PER_WORD * words.length);
+  }
+
+  /** Another, which has read the audit up to a page. This one may be used meanwhile. */
+  PastDeletes refilled(String last) throws IOException {
+    PastDeletes next = new PastDeletes(store);
+    next.keys = keys;
+    next.refill(last);
+    return next;
   }
 
   private void refill(String last) throws IOException {
     newest = null;
-    List<String> pages = AuditLog.pages(store);
+    List<String> pages = AuditLog.pagesOrCopies(store);
     long expected = Math.max(2 * keys, (long) KEYS_PER_USUAL_PAGE * pages.size());
     words = new long[Math.clamp(Long.highestOneBit(expected), WORDS_MIN, WORDS_MAX)];
     keys = 0;
@@ -116,12 +132,14 @@ final class PastDeletes {
   private void read(List<String> names, BiConsumer<String, Page> reader) throws IOException {
     for (int from = 0; from < names.size(); from += PAGES_PER_READ) {
       List<String> some = names.subList(from, Math.min(names.size(), from + PAGES_PER_READ));
-      Map<String, Page> pages = AuditLog.soundPages(store, some);
+      Map<String, Page> pages = AuditLog.soundPagesOrCopies(store, some);
       pages.forEach(reader);
       some.stream()
           .filter(name -> !pages.containsKey(name))
           .forEach(
-              name -> LOG.warn("{} is damaged, so a copy of its deletes would run again", name));
+              name ->
+                  LOG.warn(
+                      "{} is damaged and has no sound copy, so its deletes could run again", name));
     }
   }
 

@@ -2,6 +2,7 @@ package io.skerry.controller.settings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.control.admin.AdminRequest;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RequestIdsTest {
   private ClusterSettings settings = ClusterSettings.NONE;
@@ -51,6 +54,27 @@ class RequestIdsTest {
           .containsExactly(Refusal.REPEAT, Refusal.REPEAT);
       past = new PastDeletes(store);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cluster/audit/, false", "cluster/audit/, true", "cluster/audit-copies/, true"})
+  void noDeleteIsForgottenWithADamagedOrLostPage(String folder, boolean lost) throws IOException {
+    assertThat(delete(1, 1)).isEmpty();
+    assertThat(delete(2, 2)).isEmpty();
+    assertThat(store.list(folder)).hasSize(2);
+    for (String page : store.list(folder)) {
+      if (lost) {
+        store.delete(page);
+      } else {
+        store.put(page, Slice.of(new byte[40]));
+      }
+    }
+    for (int controller = 0; controller < 2; controller++) {
+      assertThat(runs(1)).isFalse();
+      assertThat(record(List.of(unnamed(2)))).containsExactly(Refusal.REPEAT);
+      past = new PastDeletes(store);
+    }
+    assertThat(runs(3)).isTrue();
   }
 
   @Test
