@@ -11,3 +11,5 @@
 **What is left.** A region that was copied after the delete has its tombstone, and a merge may already have dropped the points. The restore warns that those need an earlier backup.
 
 **Test.** `OtherClustersErasuresTest.aDeleteThatWasUnfinishedWhenTheBackupBeganIsALaterOne`.
+
+An independent test showed [what is left](delete_during_backup_is_undone_in_part.md), with its warning.

@@ -13,3 +13,5 @@
 **What is left.** A correction that is written between the look and the import is replaced, as it would be by any restored point. `skerry import` stores a void as it stores a value.
 
 **Test.** `MatchRestoreTest.aVoidInTheBackupReplacesNoLaterCorrection`.
+
+An independent check found the adapted script as strict: it only adds the step through a finalized 0.9.0, and must start on 0.8.0. It held, but [a correction beside the restore](restored_void_takes_racing_correction.md) is still lost.

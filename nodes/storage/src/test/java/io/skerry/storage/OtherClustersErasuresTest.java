@@ -32,6 +32,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore also reads the audit of a cluster that was not backed up, whose ids are its own. */
@@ -260,6 +261,22 @@ class OtherClustersErasuresTest {
             "{__name__=~\"meter_[^_]+\",db=\"grid\",rp!=\"\"}",
             "{db=\"grid\",__name__=~\"meter_.*_.*\"}",
             "{db=\"grid\",__name__=~\"meter_.+::.+\"}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"north, grid/north", "'', grid/autogen"})
+  void anOldErasureInABucketMayHaveMeantTheDbOfThatName(String policy, String namesake) {
+    var sure = Selector.of(List.of(Matcher.equal("db", "grid"), Matcher.equal("rp", policy)));
+    var delete =
+        new Deletes.Delete(1, 0, 1, new Deletion(List.of(sure), 0, 9), Deletes.Reach.EVERYWHERE);
+    var doubts =
+        new Unmasker(
+            List.of(UnnotedDoubts.addTo(AuditLine.ofDelete(delete, "", "salt")).onlyDoubts()));
+    for (String db : List.of("grid/south", "gas/north", namesake, namesake + "/x")) {
+      doubts.offer("db", db);
+    }
+    assertThat(doubts.deletes().getFirst().deletion().selectors())
+        .containsExactly(Selector.of(List.of(Matcher.equal("db", namesake))));
   }
 
   /** The original has finished a delete that did not reach its region, and has not purged it. */

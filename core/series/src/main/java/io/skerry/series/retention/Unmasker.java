@@ -63,15 +63,21 @@ public final class Unmasker {
   public void offer(String label, String value) {
     if (labels.contains(label)) {
       for (String salt : salts) {
-        String digest = AuditLine.digest(salt, value);
-        if (wanted.contains(digest)) {
-          valueOfDigest.put(digest, value);
+        note(AuditLine.digest(salt, value), value);
+        if (label.equals("db")) {
+          UnnotedDoubts.digestAsBucket(salt, value).ifPresent(digest -> note(digest, value));
         }
       }
       MaskedPattern.Search search = searches.get(label);
       if (search != null) {
         search.find(value, textOfRun);
       }
+    }
+  }
+
+  private void note(String digest, String value) {
+    if (wanted.contains(digest)) {
+      valueOfDigest.put(digest, value);
     }
   }
 

@@ -9,6 +9,7 @@ import io.skerry.series.retention.AuditLine.MaskedCondition;
 import io.skerry.series.retention.AuditLine.MaskedSelector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Works out the {@linkplain AuditLine.Masked#doubtful doubts} of an InfluxDB delete from below
@@ -25,13 +26,57 @@ public final class UnnotedDoubts {
   private UnnotedDoubts() {}
 
   public static AuditLine addTo(AuditLine line) {
-    return line.isPurge() || line.hasDoubts()
-        ? line
-        : line.doubting(
-            line.deleted().orElseThrow().selectors().stream()
-                .filter(each -> names(each, "db") && names(each, "rp"))
-                .flatMap(each -> of(each).stream())
-                .toList());
+    if (line.isPurge() || line.hasDoubts()) {
+      return line;
+    }
+    AuditLine.Masked deleted = line.deleted().orElseThrow();
+    List<MaskedSelector> doubts = new ArrayList<>();
+    for (MaskedSelector sure : deleted.selectors()) {
+      if (names(sure, "db") && names(sure, "rp")) {
+        doubts.addAll(of(sure));
+        inNamesake(sure, deleted.salt())
+            .ifPresent(
+                other -> {
+                  doubts.add(other);
+                  doubts.addAll(of(other));
+                });
+      }
+    }
+    return line.doubting(List.copyOf(doubts));
+  }
+
+  /** What stands for a db with a slash. A line has a digest for each half of its bucket. */
+  static Optional<String> digestAsBucket(String salt, String db) {
+    int slash = db.indexOf('/');
+    return slash < 0
+        ? Optional.empty()
+        : Optional.of(
+            AuditLine.digest(salt, db.substring(0, slash))
+                + "/"
+                + AuditLine.digest(salt, db.substring(slash + 1)));
+  }
+
+  /** The same selector, in the db whose name is the whole bucket {@code DB/RP}. */
+  private static Optional<MaskedSelector> inNamesake(MaskedSelector sure, String salt) {
+    Optional<MaskedCondition> db = equality(sure, "db").filter(each -> !each.digests().isEmpty());
+    Optional<MaskedCondition> policy = equality(sure, "rp");
+    if (db.isEmpty() || policy.isEmpty()) {
+      return Optional.empty();
+    }
+    String half =
+        policy.get().digests().stream().findAny().orElse(AuditLine.digest(salt, "autogen"));
+    var whole =
+        new MaskedCondition(
+            db.get().condition(), List.of(db.get().digests().getFirst() + "/" + half));
+    return Optional.of(
+        replacing(replacing(sure, policy.get(), List.of()), db.get(), List.of(whole)));
+  }
+
+  private static Optional<MaskedCondition> equality(MaskedSelector selector, String label) {
+    return selector.conditions().stream()
+        .filter(each -> each.condition().type() == Matcher.Type.EQUAL)
+        .filter(each -> each.condition().label().equals(label))
+        .findFirst();
   }
 
   private static List<MaskedSelector> of(MaskedSelector sure) {

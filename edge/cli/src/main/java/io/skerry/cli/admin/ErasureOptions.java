@@ -188,10 +188,29 @@ final class ErasureOptions {
   static void refuseIfDeletedMeanwhile(String restored, DoubtSearch search) throws IOException {
     Collection<String> found = search.run(DOUBTS_SHOWN);
     if (!found.isEmpty()) {
-      throw new IOException(
-          "%s, but deletes of some of them ran meanwhile, and their points may be back. Repeat those deletes and their purges. They took series such as:%n  %s"
-              .formatted(restored, String.join("\n  ", found)));
+      throw new IOException(restored + ", but " + deletedMeanwhile(found));
     }
+  }
+
+  /**
+   * The same for a restore that has failed. Its repeat will take those deletes for earlier ones.
+   */
+  static void warnIfDeletedMeanwhile(DoubtSearch search) {
+    try {
+      Collection<String> found = search.run(DOUBTS_SHOWN);
+      if (!found.isEmpty()) {
+        System.err.println("Warning: it may have written points, and " + deletedMeanwhile(found));
+      }
+    } catch (IOException | MalformedException _) {
+      System.err.println(
+          "Warning: if any of these points were deleted while it ran, they may be back. Repeat"
+              + " such deletes and their purges");
+    }
+  }
+
+  private static String deletedMeanwhile(Collection<String> series) {
+    return "deletes of some of them ran meanwhile, and their points may be back. Repeat those deletes and their purges. They took series such as:%n  %s"
+        .formatted(String.join("\n  ", series));
   }
 
   private void goOnWithout(String unknown, String remedy) {

@@ -3,6 +3,7 @@ package io.skerry.cli.admin;
 import io.skerry.api.admin.ReplicaLabelRules;
 import io.skerry.api.read.ExactLines;
 import io.skerry.base.Spelling;
+import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.ObjectStore;
@@ -97,22 +98,28 @@ final class PointRestore implements Closeable {
     boolean mayCutScrapes =
         selections.getFirst().use() == Selection.Use.RESTORE
             && !ReplicaFilters.of(scan.backup().settings()).label().isEmpty();
-    long series =
-        scan.run(
-            selections,
-            receiver.get(Retention.SETTING).visible(),
-            new CopyThreads(),
-            () ->
-                new Batches(
-                    importer,
-                    new RestoredVoids(shown, ReplicaFilters.of(receiver).label()),
-                    range,
-                    new CutScrapes(
-                        range,
-                        TimeUnit.MILLISECONDS.toNanos(intervalMillis),
-                        mayCutScrapes ? selections : List.of())));
-    importer.finish();
-    return series;
+    try {
+      long series =
+          scan.run(
+              selections,
+              receiver.get(Retention.SETTING).visible(),
+              new CopyThreads(),
+              () ->
+                  new Batches(
+                      importer,
+                      new RestoredVoids(shown, ReplicaFilters.of(receiver).label()),
+                      range,
+                      new CutScrapes(
+                          range,
+                          TimeUnit.MILLISECONDS.toNanos(intervalMillis),
+                          mayCutScrapes ? selections : List.of())));
+      importer.finish();
+      return series;
+    } catch (IOException | MalformedException failure) {
+      ErasureOptions.warnIfDeletedMeanwhile(
+          limit -> scan.deletedMeanwhile(selections, limit, new CopyThreads()));
+      throw failure;
+    }
   }
 
   @Override
