@@ -52,11 +52,12 @@ final class ExportLines implements SeriesStreamReader.Listener {
   private boolean wholeIsInteger;
 
   /**
-   * Whether an import would take one of the latest timestamps for seconds, or one of the line's.
+   * Whether an import would take one of the latest timestamps for a coarser unit, or one of the
+   * line's.
    */
-  private boolean latestLookLikeSeconds;
+  private boolean latestLookCoarser;
 
-  private boolean looksLikeSeconds;
+  private boolean looksCoarser;
 
   ExportLines(JsonWriter out, boolean inNanos, boolean exact) {
     this.exact = exact;
@@ -165,7 +166,7 @@ final class ExportLines implements SeriesStreamReader.Listener {
     }
     hasValues = false;
     hasTimestamps = false;
-    looksLikeSeconds = false;
+    looksCoarser = false;
   }
 
   /** Writes the rest of a line that has just begun. There must be points. */
@@ -270,18 +271,22 @@ final class ExportLines implements SeriesStreamReader.Listener {
       out.bytes().write(BEFORE_TIMESTAMPS);
     }
     hasTimestamps = true;
-    looksLikeSeconds |= latestLookLikeSeconds;
+    looksCoarser |= latestLookCoarser;
     out.bytes().write(timestampText.array(), 0, timestampText.size());
   }
 
   private void spellTimestamps(long[] nanos, int count) {
     shown = shown.length < count ? new long[nanos.length] : shown;
     boolean whole = true;
-    latestLookLikeSeconds = false;
+    latestLookCoarser = false;
     for (int i = 0; i < count; i++) {
       shown[i] = inNanos ? nanos[i] : Grid.toMillis(nanos[i]);
       whole &= !exact || inNanos || shown[i] * NANOS_PER_MILLI == nanos[i];
-      latestLookLikeSeconds |= exact && !inNanos && Precision.looksLikeSeconds(shown[i]);
+      latestLookCoarser |=
+          exact
+              && !inNanos
+              && (Precision.looksLikeSeconds(shown[i])
+                  || Precision.looksLikeMinutesOrHours(shown[i]));
     }
     timestampText.reset();
     byte[] text = timestampText.reserve(count * Digits.ROOM);
@@ -295,6 +300,6 @@ final class ExportLines implements SeriesStreamReader.Listener {
 
   @Override
   public void end() {
-    out.bytes().write(looksLikeSeconds ? MILLISECONDS_END : LINE_END);
+    out.bytes().write(looksCoarser ? MILLISECONDS_END : LINE_END);
   }
 }

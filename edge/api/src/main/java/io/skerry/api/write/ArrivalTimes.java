@@ -5,7 +5,9 @@ import io.skerry.runtime.http.HttpException;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,9 @@ final class ArrivalTimes {
   /** A request whose first time would be further ahead is refused. */
   private static final long AHEAD_NANOS_MAX = 2_000_000_000;
 
+  /** So a token with no place in the queue for the dense lanes gets in before one that floods. */
+  private static final long NEWCOMER_AHEAD_NANOS_MAX = 2 * AHEAD_NANOS_MAX;
+
   /** A clock that is further behind its latest reading than this was set back, and is followed. */
   private static final long SET_BACK_NANOS = 1_000_000_000;
 
@@ -53,6 +58,9 @@ final class ArrivalTimes {
 
   /** The token that took each lane last. */
   private final @Nullable String[] holders = new String[LANES];
+
+  /** The requests whose times in the dense lanes had not passed when the last one came. */
+  private final List<Times> denseQueue = new ArrayList<>();
 
   private long latestReading;
   private long setBacks;
@@ -75,19 +83,30 @@ final class ArrivalTimes {
         width > 1
             ? firstDense(now)
             : firstFree(now, count == 1 ? _ -> true : spacedLanesFor(token, now));
-    if ((first - now) * PERIOD_NANOS > AHEAD_NANOS_MAX) {
+    boolean isNewcomer = width > 1 && !isInDenseQueue(token, now);
+    if ((first - now) * PERIOD_NANOS > (isNewcomer ? NEWCOMER_AHEAD_NANOS_MAX : AHEAD_NANOS_MAX)) {
       throw new HttpException(
           503, "lines without a timestamp come faster than they can get times; send timestamps");
     }
     int lane = (int) (first % LANES);
-    var times = new Times(first, width, own, first / LANES + Math.ceilDiv(count, width));
+    var times = new Times(token, first, width, own, first / LANES + Math.ceilDiv(count, width));
     Arrays.fill(freeRounds, lane, lane + width, times.endRound);
     holders[lane] = token;
+    if (width > 1) {
+      denseQueue.add(times);
+    }
     return times;
+  }
+
+  private boolean isInDenseQueue(String token, long now) {
+    // A request is answered once its last round has begun.
+    denseQueue.removeIf(times -> (times.endRound - 1) * LANES <= now);
+    return denseQueue.stream().anyMatch(times -> times.token.equals(token));
   }
 
   /** One request's. */
   final class Times implements IntToLongFunction {
+    private final String token;
     private final long first;
     private final int width;
     private final long own;
@@ -97,7 +116,8 @@ final class ArrivalTimes {
     private final long[] earlierRounds;
     private final @Nullable String earlierHolder;
 
-    private Times(long first, int width, long own, long endRound) {
+    private Times(String token, long first, int width, long own, long endRound) {
+      this.token = token;
       this.first = first;
       this.width = width;
       this.own = own;
@@ -115,6 +135,7 @@ final class ArrivalTimes {
     /** Frees them unless others follow in their lanes. Call it once, and only if none is stored. */
     void giveBack() {
       synchronized (ArrivalTimes.this) {
+        denseQueue.remove(this);
         for (int at = 0; at < width && setBacks == setBacksThen; at++) {
           if (freeRounds[lane + at] == endRound) {
             freeRounds[lane + at] = earlierRounds[at];
@@ -149,6 +170,7 @@ final class ArrivalTimes {
       setBacks++;
       latestReading = now;
       Arrays.fill(freeRounds, 0);
+      denseQueue.clear();
     }
     latestReading = Math.max(latestReading, now);
   }

@@ -89,6 +89,18 @@ class ArrivalTimesTest {
     assertThat(times.reserve(GATEWAY, "b", 2).applyAsLong(0)).isLessThan(100 * SECOND + 2_000_000);
   }
 
+  @Test
+  void aTokenThatFloodsWithLongRunsLeavesAnotherItsTurn() {
+    for (int turn = 0; turn < 100; turn++) {
+      assertThatThrownBy(
+              () -> IntStream.range(0, 400).forEach(_ -> times.reserve(GATEWAY, "a", 200_000)))
+          .isInstanceOf(HttpException.class);
+      long last = times.reserve(GATEWAY, "b", SPACED_MAX + 1).applyAsLong(SPACED_MAX);
+      assertThat(last).isLessThan(times.nowNanos() + 4 * SECOND);
+      now = Instant.EPOCH.plusNanos(last + 2_000_000);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {SPACED_MAX, 100_000})
   void timesThatAreGivenBackDelayNobody(int count) {

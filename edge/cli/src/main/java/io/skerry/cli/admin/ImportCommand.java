@@ -63,7 +63,7 @@ public final class ImportCommand extends AdminCommand {
       target.append("&revision=").append(ClusterClient.escape(revision));
     }
     String plainUrl = target.toString();
-    Importer importer = new Importer(client, plainUrl);
+    Importer importer = new Importer(client, plainUrl, !precision.isEmpty());
     long series;
     try {
       series =

@@ -16,9 +16,12 @@ final class Importer {
 
   private final ImportLane.Totals totals = new ImportLane.Totals();
   private final ClusterClient client;
+  private final boolean hasPrecision;
   private List<ImportLane> lanes = List.of();
 
-  Importer(ClusterClient client, String url) throws IOException {
+  /** {@code hasPrecision} is whether the address gives the timestamps' unit. */
+  Importer(ClusterClient client, String url, boolean hasPrecision) throws IOException {
+    this.hasPrecision = hasPrecision;
     this.client = client;
     sendTo(url);
   }
@@ -47,6 +50,9 @@ final class Importer {
       throws IOException {
     long count = 0;
     try (var reader = new SeriesReader(source, in, SERIES_MEMORY_BYTES)) {
+      if (!hasPrecision) {
+        reader.presumeMilliseconds();
+      }
       for (SeriesReader.Series series; (series = reader.next(announcements)) != null; count++) {
         check.accept(series);
         String time = series.twiceValued();

@@ -167,7 +167,8 @@ public final class RestoreCommand extends AdminCommand {
             client,
             withBuckets
                 ? target.url("ns") + "&rollups=" + rollups.parameter()
-                : gateway() + "/api/v1/import?precision=ns");
+                : gateway() + "/api/v1/import?precision=ns",
+            /* hasPrecision= */ true);
     List<Selection> read = withBuckets ? target.inWholeBuckets() : copies;
     long series;
     try {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.json.BareInfinities;
+import io.skerry.ingest.request.Precision;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -53,6 +54,11 @@ final class SeriesReader implements Closeable {
   private final Spool values;
   private final Spool timestamps;
   private String where = "";
+  private boolean presumesMilliseconds;
+
+  // Of the timestamps of the line at hand.
+  private long likeMinutesOrHours;
+  private boolean someLookLikeSeconds;
 
   SeriesReader(String source, InputStream in, int memoryBytes) throws IOException {
     this.source = source;
@@ -74,6 +80,11 @@ final class SeriesReader implements Closeable {
         };
 
     void accept(String where, JsonNode rollups) throws IOException;
+  }
+
+  /** Says that the gateway is given no precision, and so judges each line's by its timestamps. */
+  void presumeMilliseconds() {
+    presumesMilliseconds = true;
   }
 
   /** The next series, or null at the end. */
@@ -116,6 +127,8 @@ final class SeriesReader implements Closeable {
   private Series readSeries() throws IOException {
     ObjectNode head = JSON.createObjectNode();
     int members = 0;
+    likeMinutesOrHours = 0;
+    someLookLikeSeconds = false;
     for (; json.hasToken(JsonToken.PROPERTY_NAME); json.nextToken(), members++) {
       String name = json.currentName();
       json.nextToken();
@@ -137,6 +150,13 @@ final class SeriesReader implements Closeable {
               + " values and "
               + timestamps.count()
               + " timestamps");
+    }
+    if (presumesMilliseconds
+        && !someLookLikeSeconds
+        && likeMinutesOrHours > 0
+        && likeMinutesOrHours < timestamps.count()) {
+      // The gateway would take the whole line, but not a piece that has only such times.
+      head.put("milliseconds", true);
     }
     values.startReading();
     timestamps.startReading();
@@ -162,6 +182,11 @@ final class SeriesReader implements Closeable {
         readTyped(spool.out());
       } else if (!isNan) {
         copyScalar(spool.out());
+      }
+      if (spool == timestamps && presumesMilliseconds && json.currentToken().isNumeric()) {
+        long time = (long) json.getDoubleValue();
+        likeMinutesOrHours += Precision.looksLikeMinutesOrHours(time) ? 1 : 0;
+        someLookLikeSeconds |= Precision.looksLikeSeconds(time);
       }
       json.nextToken();
       if (isNan) {

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SeriesReaderTest {
@@ -88,6 +89,24 @@ class SeriesReaderTest {
         .hasSize(5001)
         .startsWith("0 1")
         .endsWith("4999 1", "-1 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0,500000,true",
+    "0,30000000.5,true",
+    "500000,500001,false",
+    "500000,1800000000,false",
+    "0,1800000000000,false"
+  })
+  void aLineThatOnlyInPartLooksLikeHoursNamesItsUnitForItsPieces(
+      String first, String last, boolean names) throws IOException {
+    String line = "{\"metric\":{},\"values\":[1,2],\"timestamps\":[%s,%s]}".formatted(first, last);
+    try (var reader = new SeriesReader("", new ByteArrayInputStream(line.getBytes(UTF_8)), 100)) {
+      reader.presumeMilliseconds();
+      String head = new String(Objects.requireNonNull(reader.next()).head().toArray(), UTF_8);
+      assertThat(head.contains("\"milliseconds\":true")).isEqualTo(names);
+    }
   }
 
   @Test

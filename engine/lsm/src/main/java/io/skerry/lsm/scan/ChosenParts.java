@@ -5,8 +5,10 @@ import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /**
  * The {@linkplain ReplicaChoice choice} among a series' copies, within a range of time. Of copies
@@ -82,7 +84,7 @@ final class ChosenParts implements Parts {
     while (into.size() == 0 && !done) {
       long toNanos = readAhead();
       List<Points> held = copies.stream().map(copy -> copy.held).toList();
-      into.addAll(choice.join(marks, held, fromNanos, toNanos));
+      into.addAll(choice.join(marks, held, fromNanos, toNanos, guard));
       reportRarePolls(held.subList(0, marks.size()), into);
       done = toNanos == maxNanos;
       if (!done) {
@@ -145,31 +147,29 @@ final class ChosenParts implements Parts {
   /** Reads until some time can be judged, and returns the last such time. */
   private long readAhead() {
     boolean wantsAll = guard.partPoints() == Integer.MAX_VALUE;
-    for (Copy behind = furthestBehind(); behind != null; behind = furthestBehind()) {
+    Queue<Copy> unread = new PriorityQueue<>(Comparator.comparingLong(Copy::knownBeforeNanos));
+    long count = 0;
+    for (Copy copy : copies) {
+      count += copy.held.size();
+      if (!copy.ended) {
+        unread.add(copy);
+      }
+    }
+    for (Copy behind; (behind = unread.poll()) != null; ) {
       if (!wantsAll && behind.knownBeforeNanos() > fromNanos) {
         return Math.min(maxNanos, behind.knownBeforeNanos() - 1);
       }
       guard.check();
       Points part = new Points();
       behind.ended = !behind.parts.next(part) || wantsAll;
-      long count = part.size();
-      for (Copy copy : copies) {
-        count += copy.held.size();
-      }
+      count += part.size();
       guard.admitPoints(Math.clamp(WEIGHT_PER_POINT * count, 0, Integer.MAX_VALUE));
       behind.held = Timelines.union(behind.held, part);
-    }
-    return maxNanos;
-  }
-
-  private @Nullable Copy furthestBehind() {
-    Copy behind = null;
-    for (Copy copy : copies) {
-      if (!copy.ended && (behind == null || copy.knownBeforeNanos() < behind.knownBeforeNanos())) {
-        behind = copy;
+      if (!behind.ended) {
+        unread.add(behind);
       }
     }
-    return behind;
+    return maxNanos;
   }
 
   @Override

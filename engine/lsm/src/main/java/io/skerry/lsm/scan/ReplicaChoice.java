@@ -4,10 +4,12 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.migration.OldReplicaTags;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.Points;
+import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one series of an HA pair's copies, by their timestamps.
@@ -25,6 +27,39 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
   /** How many steps on each side of a time tell the interval there. */
   private static final int STEPS = 2;
 
+  /** Each copy's samples by rank. Every later copy may ask for one's {@link Corrected} form. */
+  private static final class Senders {
+    final List<Points> all;
+    private final @Nullable Corrected[] corrected;
+
+    Senders(List<Points> samples, Points unmarked) {
+      all = new ArrayList<>(samples);
+      all.set(0, unmarked);
+      corrected = new Corrected[all.size()];
+    }
+
+    Corrected corrected(int rank) {
+      Corrected known = corrected[rank];
+      if (known == null) {
+        known = Corrected.of(all, rank);
+        corrected[rank] = known;
+      }
+      return known;
+    }
+  }
+
+  /** An earlier copy that a later one's samples are held against, in rising order. */
+  private static final class Rival {
+    final Points samples;
+    final @Nullable Skew skew;
+    int next;
+
+    Rival(Points samples, @Nullable Skew skew) {
+      this.samples = samples;
+      this.skew = skew;
+    }
+  }
+
   ReplicaChoice(long reachNanos, Selection.Use use) {
     this(reachNanos, use, false);
   }
@@ -41,22 +76,24 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
    * @param held a copy for each mark, and then the {@link OldReplicaTags#corrections} if any is a
    *     claim
    */
-  Points join(List<Slice> marks, List<Points> held, long fromNanos, long toNanos) {
+  Points join(List<Slice> marks, List<Points> held, long fromNanos, long toNanos, ScanGuard guard) {
     List<Points> copies = held.subList(0, marks.size());
     List<Points> samples = copies.stream().map(ReplicaChoice::samplesOf).toList();
     Points shown = unmarked(copies, fromNanos, toNanos);
+    var senders = new Senders(samples, samples.getFirst());
+    var forClaims =
+        held.size() > copies.size() ? new Senders(samples, samplesOf(held.getLast())) : senders;
     for (int rank = 1; rank < copies.size(); rank++) {
-      List<Points> earlier = new ArrayList<>(samples.subList(0, rank));
-      if (ReplicaMarks.isClaim(marks.get(rank))) {
-        earlier.set(0, samplesOf(held.getLast()));
-      } else if (onlyUnmarked) {
-        continue;
+      guard.check();
+      boolean isClaim = ReplicaMarks.isClaim(marks.get(rank));
+      if (isClaim || !onlyUnmarked) {
+        shown = withFills(shown, isClaim ? forClaims : senders, rank, fromNanos, toNanos);
       }
-      shown = withFills(shown, samples, earlier, fromNanos, toNanos);
     }
     for (int rank = 1; rank < copies.size(); rank++) {
       if (samples.get(rank).size() < copies.get(rank).size()
           && (!onlyUnmarked || ReplicaMarks.isClaim(marks.get(rank)))) {
+        guard.check();
         shown = Timelines.union(shown, Ends.of(copies, rank, this, fromNanos, toNanos));
       }
     }
@@ -79,26 +116,20 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
   }
 
   /**
-   * Adds the samples of the copy after the earlier ones that lie in their gaps. A reader of
-   * counters gets a correction of one only as it would get that sample.
+   * Adds the samples of one copy that lie in the gaps of the earlier ones. A reader of counters
+   * gets a correction of one only as it would get that sample.
    */
   private Points withFills(
-      Points shown, List<Points> all, List<Points> earlier, long fromNanos, long toNanos) {
-    Points copy = all.get(earlier.size());
-    var judged = new Corrected(copy, new BitSet());
-    List<Skew> skews = new ArrayList<>();
-    if (use.isOfCounters()) {
-      List<Points> senders = new ArrayList<>(all);
-      senders.set(0, earlier.getFirst());
-      judged = Corrected.of(senders, earlier.size());
-      for (int rank = 0; rank < earlier.size(); rank++) {
-        skews.add(new Skew(this, judged.points(), Corrected.of(senders, rank)));
-      }
-    }
+      Points shown, Senders senders, int ownRank, long fromNanos, long toNanos) {
+    List<Points> all = senders.all;
+    Points copy = all.get(ownRank);
+    var judged =
+        use.isOfCounters() ? senders.corrected(ownRank) : new Corrected(copy, new BitSet());
     Points values = judged.points();
     Points fills = new Points();
     Points corrections = new Points();
-    int[] next = new int[earlier.size()];
+    // Made as they are needed, since the first few hide most samples.
+    List<Rival> rivals = new ArrayList<>();
     int own = Timelines.firstFrom(values, fromNanos);
     for (int at = Timelines.firstFrom(copy, fromNanos); isUpTo(copy, at, toNanos); at++) {
       long nanos = copy.timestamps()[at];
@@ -106,27 +137,32 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
       boolean isCorrected = hasValue && judged.corrections().get(own);
       boolean shows = isCorrected || !Voids.isAt(copy, at);
       int value = own;
-      for (int rank = 0; shows && rank < next.length; rank++) {
-        Points other = earlier.get(rank);
+      for (int rank = 0; shows && rank < ownRank; rank++) {
+        if (rank == rivals.size()) {
+          Skew skew = use.isOfCounters() ? new Skew(this, values, senders.corrected(rank)) : null;
+          rivals.add(new Rival(all.get(rank), skew));
+        }
+        Rival rival = rivals.get(rank);
+        Points other = rival.samples;
         if (other.size() == 0) {
           continue;
         }
-        while (next[rank] < other.size() && other.timestamps()[next[rank]] < nanos) {
-          next[rank]++;
+        while (rival.next < other.size() && other.timestamps()[rival.next] < nanos) {
+          rival.next++;
         }
-        long interval = interval(copy, at, other, next[rank]);
+        long interval = interval(copy, at, other, rival.next);
         if (rank == 0) {
           // A correction may be of a third copy's sample, which then tells the interval.
           interval = Math.min(interval, quickest(all.subList(1, all.size()), nanos));
         }
-        boolean isInGap = fillsGap(copy, at, other, next[rank], interval, rank == 0);
+        boolean isInGap = fillsGap(copy, at, other, rival.next, interval, rank == 0);
         shows = isInGap || isCorrected;
-        if (shows && !skews.isEmpty()) {
-          Skew skew = skews.get(rank);
+        Skew skew = rival.skew;
+        if (shows && skew != null) {
           int peak =
-              rank > 0 && isInGap ? peakFor(skew, values, own, other, next[rank], interval) : -1;
+              rank > 0 && isInGap ? peakFor(skew, values, own, other, rival.next, interval) : -1;
           value = peak < 0 ? value : peak;
-          List<Points> between = earlier.subList(1, rank == 0 ? next.length : 1);
+          List<Points> between = all.subList(1, rank == 0 ? ownRank : 1);
           shows = peak >= 0 || !skew.fakesReset(own, edge -> !isAnyBetween(between, edge, nanos));
         }
       }

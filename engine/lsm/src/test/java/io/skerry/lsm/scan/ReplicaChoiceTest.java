@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.Points;
+import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection.Use;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -275,8 +276,8 @@ class ReplicaChoiceTest {
             copies.stream()
                 .map(copy -> Timelines.only(copy, at -> choice.isInReach(copy, at, nanos)))
                 .toList();
-        Points ofAll = choice.join(MARKS, copies, nanos, nanos);
-        Points ofNear = choice.join(MARKS, near, nanos, nanos);
+        Points ofAll = choice.join(MARKS, copies, nanos, nanos, ScanGuard.NONE);
+        Points ofNear = choice.join(MARKS, near, nanos, nanos, ScanGuard.NONE);
         assertThat(Arrays.copyOf(ofNear.values(), ofNear.size()))
             .isEqualTo(Arrays.copyOf(ofAll.values(), ofAll.size()));
       }
@@ -366,7 +367,7 @@ class ReplicaChoiceTest {
 
   private static Points join(Use use, Points unmarked, Points a, Points b) {
     return new ReplicaChoice(3600 * SECOND, use)
-        .join(MARKS, List.of(unmarked, a, b), -100_000 * SECOND, 100_000 * SECOND);
+        .join(MARKS, List.of(unmarked, a, b), -100_000 * SECOND, 100_000 * SECOND, ScanGuard.NONE);
   }
 
   private static IntStream every(int step, int from, int end) {
