@@ -63,6 +63,7 @@ final class StoredResultsTest {
   private PairedCluster test;
   private Random random;
   private int counter;
+  private boolean pointsExpire;
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 3));
@@ -359,6 +360,7 @@ final class StoredResultsTest {
     if (before.equals(ask(panel, TIMES, false, scope))) {
       assertThat(cached).as(panel).isEqualTo(before);
     } else {
+      assertThat(pointsExpire).as("only an expiry may change %s", panel).isTrue();
       compare(panel, scope);
     }
   }
@@ -394,6 +396,7 @@ final class StoredResultsTest {
 
   /** Each period ends a few seconds short of some step's points, which so expire by themselves. */
   private void changeRetention() {
+    pointsExpire = true;
     long period = ageMillis() - random.nextInt(8) * STEP + random.nextInt(20_000);
     var kept = List.of(new RollupPeriods.Kept(DAY / 2, 100 * DAY));
     var change =
