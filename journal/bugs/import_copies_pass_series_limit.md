@@ -10,6 +10,6 @@
 
 **Weighed, and not built.** Counting every copy would refuse a pair's series at the limit whenever a replica is renamed. An admin token for other labels would leave the cluster's own label open.
 
-**Cost.** A token with over 1,024 replicas pays for the others' series after a gateway's restart. A token with no limit can still store any number of copies.
+**Cost.** An independent check found that this [refused large fleets' known series](known_replicas_refused_after_gateway_restart.md), so fleets now get 16,384. A token with no limit can still store any number of copies.
 
 **Test.** `SeriesLimitTest.aLabelWithEndlessValuesIsNoReplicas`.
