@@ -24,4 +24,4 @@ The fuzzer's 200 bytes are choices, and not a body. One byte picks a length or c
 
 ## Reads of thousands of replicas
 
-The slowest inputs gave one series thousands of values of the replica label. A read compares each copy with all earlier ones, so its time is quadratic in them. On a real cluster and a busy machine, one series with 16,000 replicas of three samples took 3.4 s to read, and with 4,000 under 1 s. This is not fixed.
+The slowest inputs gave one series thousands of values of the replica label. A read compares each copy with all earlier ones, so its time is quadratic in them. On a real cluster and a busy machine, one series with 16,000 replicas of three samples took 3.4 s to read, and with 4,000 under 1 s. This is [partly fixed](bugs/many_replicas_read_slowly.md).

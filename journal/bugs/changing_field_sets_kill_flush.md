@@ -15,3 +15,5 @@ Keys that alternate between sets at random times still took a flush 12 to 18 tim
 **Cost.** Such keys have small chunks until a merge joins them. A hot region whose keys each send several overlapping sets is flushed at as little as half its usual size. From its third schema on, each name in a buffer takes 48 bytes more. Files of rows with single corrections fell from 2.0 to 0.23 times their buffer.
 
 **Test.** `ManyFieldSetsTest.overlappingSetsDoNotGiveEachSeriesItsOwnTimes` and `aCorrectionOfEachFieldDoesNotEither`, and `FlushHeapTest.soIsOneWhoseKeysAlternateBetweenOverlappingSetsOfFields`.
+
+An independent check held 4.5M points of overlapping sets of fields and 5,000 measurements against a model, in two runs with rewrites, a kill, a pause, a split and a restart. Exports and instant queries agreed, from buffers and from files.

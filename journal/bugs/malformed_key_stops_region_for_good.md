@@ -16,3 +16,5 @@ Filtering entries as they are applied was no option: the log does not say which 
 The real 0.9.0 was made to log such a key, and could not flush. Its storage node was upgraded, and the region then flushed, was backed up and was deleted from. A gateway of 0.9.0 that sent the key again had the row refused.
 
 **Test.** `MalformedKeysTest`.
+
+An independent check had the real 0.9.0 log such a key. After the upgrade, listings, exports, a limit on new series, a split, the finalize, deletes, a purge, a move, a backup and a restart all held.

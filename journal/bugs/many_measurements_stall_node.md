@@ -13,3 +13,5 @@
 **Cost.** A new refusal. Agents send a few thousand lines at a time, and `skerry import` at most 10,000.
 
 **Test.** `LineProtocolTest.aRequestHasOnlySoManyDifferentSetsOfFields` and `ManyFieldSetsTest.namesInDoubtAreDecidedInAFewPassesOverTheBuffer`.
+
+An independent check had the real 0.9.0 log the 1.2M measurements, and replayed that entry with the fix. The node lived, and all 1.2M points read back right. The entry took 1,277 MiB of buffer, and a light writer was refused for 28 s, once.

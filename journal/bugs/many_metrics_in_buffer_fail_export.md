@@ -11,3 +11,5 @@
 **Cost.** Such a scan opens each small group twice. A region with more schemas than that is flushed sooner, which only a write buffer far above the default could avoid before.
 
 **Test.** In `ManyFieldSetsTest`: `aReadHoldsLittleForEachOfManyMetrics`, `aBufferIsFullBeforeItHasMoreMetricsThanAReadHasMemoryFor` and `aReadOfOtherLabelsDoesNotLookAtTheirNames`.
+
+An independent check found [reads of 5,000 buffered measurements](changing_field_sets_kill_flush.md) right.

@@ -7,3 +7,5 @@ Found by an independent test of revisions. A write with `revision=1` had 100 goo
 **Fix.** The row is left out and counted, and named by its series, since its line is no longer known. `accept_partial=false` still refuses the whole request. Plain writes pay nothing.
 
 **Test.** `RevisedWritesTest`.
+
+An independent check found `RevisionsTest.whatCannotBeHonouredIsRefusedAndLeavesNoTrace` as strict as before: the whole refusal is still checked, with `accept_partial=false`, and so is the partial one.

@@ -13,3 +13,5 @@ It is what the fix for [a known series that was refused](first_spelling_refused_
 **Cost.** If a first spelling is counted but never stored, another is taken for new until the table is read again, within an hour.
 
 **Test.** `SeriesCensusTest.onlyOneSpellingGoesOnWithAnImportedSeries` and `theSenderOfARenamedImportDoesNotTakeThePlainNameFromItsOwner`, and the script.
+
+An independent check found `SeriesCensusTest.aSecondSpellingIsKnownByItsNameAsSent` as strict as before: its assertions are the same, and gateways of 0.9.0 always send the spelling that it now sends.

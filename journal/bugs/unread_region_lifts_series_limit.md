@@ -13,3 +13,5 @@ It is what the fix for [failovers](failover_lifts_series_limit.md) left. 0.7.0 t
 **Cost, and what is left.** A leader passes once over the table when it is first asked about a region. Known labels under another known name still pass meanwhile, as `unread_region_passes_known_names` shows. All rows do if the table has started again within two days, or the region cannot be read at all: nothing then tells a fleet from a leak.
 
 **Test.** `SeriesLimitTest.aLeaderThatCannotReadItsRecentFilesPassesTheFleetButNoLeak`, and the script.
+
+An independent check found that the script moved to `fixed/` unchanged and holds, and that `unread_region_passes_known_names` shows the rest by the same verdict.
