@@ -59,7 +59,7 @@ class PackedPartTest {
   void aFlushOrAMoveBetweenItsStepsLosesNothing(int seed) {
     send(1, DEVICES);
     send(2, 3);
-    rig.await("the first keys", () -> rig.memory("s1").inFlightBytes() > 2000 * (1 + seed / 2));
+    rig.await("the first keys", () -> rig.memory("s1").inFlightBytes() > 2000L * (1 + seed / 2));
     if (seed % 2 == 0) {
       rig.askToFlush(0);
     } else {
