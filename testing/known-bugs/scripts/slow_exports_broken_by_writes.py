@@ -4,7 +4,8 @@ An export has no limit on its time (docs/querying.md). Each export begins while 
 reads 250 KB a second. The control has no writes meanwhile.
 """
 import socket
-from lib import *
+import http.client, http.server, os, threading, time
+from lib import CONTROL, Cluster, bg, ms, q, until, verdict
 
 c = Cluster(n=(3, 1, 1, 1), regions=1, opts={'s': '--write-buffer 64MiB --scan-memory 400MiB --heap 900MiB', 'c': '--auto-split off'})
 t0, ROWS = ms() - 100_000, 700

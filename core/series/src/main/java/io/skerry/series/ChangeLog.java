@@ -1,8 +1,12 @@
 package io.skerry.series;
 
 import io.skerry.base.Invariant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -99,10 +103,7 @@ public final class ChangeLog {
      */
     public Optional<ChangedTimes> differenceFrom(Version other, boolean joinsCopies) {
       synchronized (log()) {
-        if (!log().equals(other.log())
-            || holders == 0
-            || other.holders == 0
-            || (joinsCopies && reachNanos != other.reachNanos)) {
+        if (!isComparableTo(other, joinsCopies)) {
           return Optional.empty();
         }
         var times = new ChangedTimes();
@@ -113,6 +114,40 @@ public final class ChangeLog {
         }
         return Optional.of(times);
       }
+    }
+
+    /** Whether the {@linkplain #differenceFrom difference} is known. */
+    public boolean isComparableTo(Version other, boolean joinsCopies) {
+      synchronized (log()) {
+        return log().equals(other.log())
+            && holders > 0
+            && other.holders > 0
+            && (!joinsCopies || reachNanos == other.reachNanos);
+      }
+    }
+
+    /**
+     * The {@linkplain #differenceFrom differences} from those of some versions for which they are
+     * known, in one pass over all versions.
+     */
+    public Map<Version, ChangedTimes> differencesFrom(Set<Version> others, boolean joinsCopies) {
+      Map<Version, ChangedTimes> found = new HashMap<>();
+      synchronized (log()) {
+        for (boolean back : List.of(true, false)) {
+          var times = new ChangedTimes();
+          for (Version each = this; each != null && found.size() < others.size(); ) {
+            if (others.contains(each) && isComparableTo(each, joinsCopies)) {
+              found.computeIfAbsent(each, _ -> times.copy());
+            }
+            Version next = back ? each.older : each.newer;
+            if (next != null) {
+              times.addAll((back ? next : each).changedAfter, joinsCopies ? reachNanos : 0);
+            }
+            each = next;
+          }
+        }
+      }
+      return found;
     }
 
     private ChangeLog log() {

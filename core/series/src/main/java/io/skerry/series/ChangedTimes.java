@@ -67,6 +67,12 @@ public final class ChangedTimes {
     }
   }
 
+  public ChangedTimes copy() {
+    var copy = new ChangedTimes();
+    copy.addAll(this, 0);
+    return copy;
+  }
+
   /** The first range that does not end well before a time. */
   private int firstReaching(long nanos) {
     int low = 0;

@@ -1,5 +1,6 @@
 package io.skerry.series;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -36,6 +37,14 @@ class ChangeLogTest {
       for (int write = 0; write < 50; write++) {
         assertThat(covers(times, write * 37 % 50))
             .isEqualTo((write < one.writes) != (write < other.writes));
+      }
+      var all =
+          one.version.differencesFrom(held.stream().map(Held::version).collect(toSet()), false);
+      for (Held each : held) {
+        for (int write = 0; write < 50; write++) {
+          assertThat(covers(all.get(each.version), write * 37 % 50))
+              .isEqualTo((write < one.writes) != (write < each.writes));
+        }
       }
       held.forEach(each -> each.version.release());
       log.record(_ -> fail("nothing is kept while no version is held"));

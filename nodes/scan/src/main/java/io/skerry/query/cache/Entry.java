@@ -66,10 +66,15 @@ final class Entry {
 
   /** The times at which it may not hold for a version. Empty if that is not known. */
   Optional<ChangedTimes> staleAt(ChangeLog.Version other) {
-    Optional<ChangedTimes> changed = other.differenceFrom(version, joinsCopies);
-    if (stale != null && changed.isPresent()) {
-      changed.get().addAll(stale, 0);
+    return other.differenceFrom(version, joinsCopies).map(this::staleAfter);
+  }
+
+  /** The same, from the difference of the two versions. */
+  ChangedTimes staleAfter(ChangedTimes changed) {
+    ChangedTimes all = changed.copy();
+    if (stale != null) {
+      all.addAll(stale, 0);
     }
-    return changed;
+    return all;
   }
 }

@@ -101,7 +101,7 @@ public final class ResultCache {
   synchronized void inherit(int region, ChangeLog.Version now, List<Entry> stored) {
     shapesOf(region).values().stream()
         .flatMap(List::stream)
-        .filter(entry -> entry.staleAt(now).isEmpty())
+        .filter(entry -> !now.isComparableTo(entry.version, entry.joinsCopies))
         .toList()
         .forEach(this::remove);
     stored.stream()

@@ -1,5 +1,9 @@
 package io.skerry.query.cache;
 
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toSet;
+
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.format.Feature;
@@ -14,7 +18,9 @@ import io.skerry.series.Labels;
 import io.skerry.series.retention.Cutoffs;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -108,12 +114,27 @@ public record StoredResults(Basis basis, String release, long clockMillis, List<
     entries.removeIf(entry -> !entry.question.isPlain || entry.partials.isEmpty());
     long nowNanos = cache.clockNanos.getAsLong();
     entries.sort(Comparator.comparingDouble(entry -> -worthOf(entry, nowNanos)));
-    List<Supplier<Result>> jobs = new ArrayList<>();
+    List<Entry> chosen = new ArrayList<>();
     long bytes = 0;
     for (Entry entry : entries) {
-      ChangedTimes stale = entry.staleAt(copy.version).orElse(null);
-      if (stale != null && bytes + entry.heapBytes <= bytesMax) {
+      if (bytes + entry.heapBytes <= bytesMax
+          && copy.version.isComparableTo(entry.version, entry.joinsCopies)) {
         bytes += entry.heapBytes;
+        chosen.add(entry);
+      }
+    }
+    Map<Boolean, Map<ChangeLog.Version, ChangedTimes>> changed = new HashMap<>();
+    chosen.stream()
+        .collect(
+            partitioningBy(entry -> entry.joinsCopies, mapping(entry -> entry.version, toSet())))
+        .forEach(
+            (joins, versions) -> changed.put(joins, copy.version.differencesFrom(versions, joins)));
+    List<Supplier<Result>> jobs = new ArrayList<>();
+    for (Entry entry : chosen) {
+      // A scan may have replaced the entry meanwhile.
+      ChangedTimes since = changed.getOrDefault(entry.joinsCopies, Map.of()).get(entry.version);
+      if (since != null) {
+        ChangedTimes stale = entry.staleAfter(since);
         copy.addUnflushedTo(stale, entry.joinsCopies);
         jobs.add(() -> resultOf(entry, stale));
       }
