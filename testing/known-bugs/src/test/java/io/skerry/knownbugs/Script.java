@@ -40,10 +40,19 @@ record Script(String name) {
     }
   }
 
-  /** {@code -Dskerry.only=REGEX} chooses among them. */
+  /**
+   * {@code -Dskerry.only=REGEX} chooses among them. Those that fill the machine would starve the
+   * other tests, and run only with {@code -Dskerry.full}.
+   */
   static List<Script> chosenIn(String folder) throws IOException {
     String only = System.getProperty("skerry.only", ".*");
-    return in(folder).stream().filter(script -> script.name().matches(only)).toList();
+    List<String> spared =
+        Boolean.getBoolean("skerry.full")
+            ? List.of()
+            : Files.readAllLines(FOLDER.resolve("full-size.txt"));
+    return in(folder).stream()
+        .filter(script -> script.name().matches(only) && !spared.contains(script.name()))
+        .toList();
   }
 
   /** Skips the calling test on a machine that cannot run the scripts. */
