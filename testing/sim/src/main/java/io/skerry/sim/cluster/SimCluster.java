@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.IdentityCheck;
+import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.LastStart;
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.Role;
 import io.skerry.controller.ControllerNode;
 import io.skerry.controller.process.ControllerSettings;
@@ -25,6 +27,8 @@ import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -204,6 +208,31 @@ public final class SimCluster {
     return world.hosts().stream()
         .anyMatch(
             host -> host.running() && Objects.requireNonNull(checks.get(host.id())).isUnstored());
+  }
+
+  /**
+   * A node that started without the store ends once it finds a later start than its directory knew
+   * of, as a twin's may be. Its supervisor then starts it with the store.
+   */
+  public void restartOutdatedStarts(Duration limit) {
+    world.await("the starts to be stored", limit, () -> !awaitsStoreSinceItsStart());
+    for (SimHost host : world.hosts()) {
+      if (!host.running()
+          && Objects.requireNonNull(checks.get(host.id())).isUnstored()
+          && isOutdated(host)) {
+        start(host);
+      }
+    }
+  }
+
+  private boolean isOutdated(SimHost host) {
+    try {
+      Incarnation newest = NodeDirectory.newest(world.store(), host.info()).orElseThrow();
+      return host.lastStart().orElseThrow().incarnation().number() < newest.number()
+          && !newest.equals(Objects.requireNonNull(checks.get(host.id())).self());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Starts a node of a copy of the cluster, which no client uses. */
