@@ -101,6 +101,8 @@ public final class Query {
 
   /** Checks a query's functions and types, whichever times it may be run for. */
   public static void check(String text, QueryBudget budget) {
+    Parser.checkLength(text);
+    budget.reserve((long) BYTES_PER_CHARACTER * text.length());
     new Query(budget)
         .addSlice(
             new Source(

@@ -216,6 +216,30 @@ class ClusterReadTest {
   }
 
   @Test
+  void compiledExpressionsTakeTheScansMemoryAndABurstOfThemIsAnswered() {
+    var test = new ReadWorld(1);
+    String expression = "[a]".repeat(6000);
+    var task =
+        new ReadTask.ListSeries(
+            List.of(
+                ReadTask.Filter.of(
+                    Selection.of(new Matcher(Matcher.Type.NOT_REGEX, "id", expression)))));
+    List<Long> held = new ArrayList<>();
+    test.onOpen = (_, _) -> held.add(test.scanBytes());
+    test.uncached.add(3);
+    test.await(test.read(task));
+    assertThat(held).isNotEmpty().allMatch(bytes -> bytes > 24L * expression.length());
+
+    for (ReadWorld.Outcome each : IntStream.range(0, 40).mapToObj(_ -> test.read(task)).toList()) {
+      test.await(each);
+      assertThat(each.chunks.stream().flatMap(chunk -> Chunks.readLabels(chunk).stream()))
+          .containsExactlyInAnyOrderElementsOf(test.series.keySet());
+    }
+    test.world.runFor(Duration.ofSeconds(20));
+    assertThat(test.scanBytes()).isZero();
+  }
+
+  @Test
   void aListOfSeriesHasEachOnce() {
     var test = new ReadWorld(1);
     ReadWorld.Outcome listed = test.read(new ReadTask.ListSeries(EXPORT_ALL.filters()));

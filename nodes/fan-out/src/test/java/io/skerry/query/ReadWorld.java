@@ -275,6 +275,11 @@ final class ReadWorld {
     hurries.clear();
   }
 
+  /** What all nodes' scans hold of their memory. */
+  long scanBytes() {
+    return services.values().stream().mapToLong(ReadService::usedBytes).sum();
+  }
+
   int openSnapshots() {
     return nodes.stream().mapToInt(this::openSnapshots).sum();
   }

@@ -66,12 +66,20 @@ class ExportLimitsTest {
 
   @Test
   void selectorsAreChargedBeforeTheyAreParsed() throws Exception {
+    String selector = "meter_kwh{meter!~'" + "[a-z]".repeat(10_000) + "'}";
+    assertOutgrows("labels", ("match[]=" + selector + "&").repeat(18));
+    // It is malformed, which only the parser could have found.
+    String query = "query=" + (selector + " or ").repeat(18);
+    assertOutgrows("format_query", query);
+    assertOutgrows("parse_query", query);
+  }
+
+  private static void assertOutgrows(String endpoint, String form) throws Exception {
     try (HttpClient http = HttpClient.newHttpClient()) {
-      String selector = "match[]=meter_kwh{meter!~'" + "[a-z]".repeat(10_000) + "'}&";
       var request =
-          HttpRequest.newBuilder(cluster.url().resolve("/api/v1/labels"))
+          HttpRequest.newBuilder(cluster.url().resolve("/api/v1/" + endpoint))
               .header("Content-Type", "application/x-www-form-urlencoded")
-              .POST(HttpRequest.BodyPublishers.ofString(selector.repeat(18)));
+              .POST(HttpRequest.BodyPublishers.ofString(form));
       assertThat(http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body())
           .contains("more than its 16 MiB");
     }

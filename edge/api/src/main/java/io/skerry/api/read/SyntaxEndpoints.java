@@ -27,10 +27,9 @@ final class SyntaxEndpoints {
 
   private static Expr parse(Request request, Function<String, Expr> parser) {
     String text = request.parameters().text("query").orElseThrow(() -> Parameters.missing("query"));
-    Expr expr = parser.apply(text);
-    // Planning is what checks functions and types.
+    // Planning is what checks functions and types. It also charges for the tree.
     Query.check(text, request.budget());
-    return expr;
+    return parser.apply(text);
   }
 
   private static void write(Expr expr, JsonWriter out) {

@@ -154,7 +154,7 @@ final class ScanAttempt {
   void abandonAndPrefetch(Runnable onDone) {
     workers.forEach(ScanWorker::close);
     workers.clear();
-    job.budget.release(job.budget.reservedBytes());
+    job.budget.release(job.budget.reservedBytes() - job.compiledBytes);
     job.leaveEarlyPlace();
     prefetch(onDone);
   }
