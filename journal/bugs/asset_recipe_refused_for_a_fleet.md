@@ -13,3 +13,5 @@ Found by an independent test of bills in 0.9.0.
 **Not taken.** See [the design](../fleet-bills.md).
 
 **Test.** `DivisionTest`, and `QueryExportTest.aResultWithAGroupForEachMeterIsComputedInParts`.
+
+An independent test exported 39 queries from a gateway with 8 MiB for queries and from one with 400. All 31 that both answered were equal, and the rest were refused.

@@ -13,3 +13,5 @@ Found by an independent test of bills in 0.9.0.
 **Not taken.** Subqueries on a calendar need uneven inner steps on the storage nodes. That was argued, not built.
 
 **Test.** `CalendarTest.aStepThatWouldNotFollowTheCalendarIsRefused` and `multiplesOfAStepCountMonths`.
+
+An independent check found the changed row of `CalendarTest` right and as strict: with `offset (step() - 1d)` the window is the month before, moved by a day. Four such ranges counted the right hours on a cluster.

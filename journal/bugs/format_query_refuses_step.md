@@ -11,3 +11,5 @@ Found by an independent test of the manual.
 **Cost.** None. `parse_query` still refuses them, since its tree has numbers.
 
 **Test.** `PrinterTest` and `InAndOutTest`.
+
+An independent check found `PrinterTest` as strict: the refusal is still asserted for `parse_query`, which alone keeps it, and two rows assert the new text.

@@ -11,3 +11,5 @@ Found by an independent test of clients and connectors.
 **Cost.** A look at a result's first labels. During an upgrade, a `group_left` join on a node of 0.9.0 can still keep them.
 
 **Test.** `DroppedTypesTest`.
+
+An independent test ran 23 queries with these labels on 0.9.0, a mixed cluster and this release, and found no wrong figure. A series that gains `__type__` within a window now gets 422 from `rate`, as two that differ only in their names do. `sum without (__type__, __unit__)` joins them.

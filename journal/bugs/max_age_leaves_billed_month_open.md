@@ -13,3 +13,5 @@ Found by an independent test of bills in 0.9.0.
 **Not taken.** Billing only 35 days after a month's end needs no code, but nobody bills so late.
 
 **Test.** `ClosedMonthsTest`. The finder's script runs the page's command as it stands, so a copy puts its own month's end into it.
+
+An independent check found the copy stricter than the script, as it also requires the next millisecond to be open. Lines, imports, OTLP, texts and revisions were refused on two gateways at once, and after a restart. It led to [one more fix](old_gateway_ignores_closing.md).

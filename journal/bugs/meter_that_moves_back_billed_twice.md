@@ -13,3 +13,5 @@ Found by an independent test of bills in 0.9.0.
 **Not taken.** See [the design](../fleet-bills.md).
 
 **Test.** `BillingPageTest`, with the meter `back`.
+
+An independent check found `BillingPageTest` weaker in one row only: the month after a whole silent one expects NaN, and its figure is asserted in `by-meter.csv`. Against a model of 210 meters, the recipe had no wrong bill in 2,220, where 0.9.0's had 45. It withheld 19 that 0.9.0's had right, all after such a silence. Only the meter's history tells those from a move back, so the recipe was kept, and [its fallback was mended](by_meter_bills_a_fall.md).

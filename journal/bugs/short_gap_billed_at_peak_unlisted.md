@@ -13,3 +13,5 @@ Found by an independent test of bills in 0.9.0.
 **Not taken.** See [the design](../fleet-bills.md).
 
 **Test.** `BillingPageTest`, with the meter `gap`.
+
+An independent test against a model of 210 meters found one way around it: [a gap between two series](peak_misses_gap_between_sites.md).

@@ -186,6 +186,26 @@ class CommandFilesTest {
     assertThat(settings().get(Retention.SETTING).policy().periodMillis()).isEqualTo(Policy.FOREVER);
   }
 
+  @Test
+  void aClosingThatTheGatewayIgnoredIsNoSuccess() throws IOException {
+    // What a gateway of 0.9.0 answers, in short.
+    byte[] limits = "{\"tokens\":[{\"name\":\"meters\",\"max_age_ms\":1000}]}".getBytes(UTF_8);
+    gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    gateway.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, limits.length);
+          try (OutputStream out = exchange.getResponseBody()) {
+            out.write(limits);
+          }
+        });
+    gateway.start();
+    String command = "limits meters --max-age 1s --url 127.0.0.1:" + gateway.getAddress().getPort();
+    assertThat(run(command)).isZero();
+    assertThat(complaint(command + " --closed-through 2026-01-01T00:00:00Z"))
+        .contains("ignored --closed-through");
+  }
+
   private ClusterSettings settings() throws IOException {
     return SettingsStore.load(new S3Options().create(dir.resolve("store").toString()));
   }

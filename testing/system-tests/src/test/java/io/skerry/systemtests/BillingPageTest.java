@@ -61,7 +61,16 @@ class BillingPageTest {
       Map<String, Double> expected = new TreeMap<>();
       for (int month = 1; month <= 12; month++) {
         for (String meter :
-            List.of("steady", "estimated", "silent", "moved", "wrapped", "hourly", "back", "gap")) {
+            List.of(
+                "steady",
+                "estimated",
+                "silent",
+                "moved",
+                "wrapped",
+                "hourly",
+                "back",
+                "gap",
+                "hop")) {
           expected.put(meter + " " + month, 10.0 * YearMonth.of(2026, month).lengthOfMonth());
         }
         ZonedDateTime first = NEW_YEAR.withMonth(month).atStartOfDay(BERLIN);
@@ -75,9 +84,16 @@ class BillingPageTest {
       // It is away from the end of 28 June until the end of 3 July.
       expected.put("moved 6", 280.0);
       expected.put("moved 7", 330.0);
-      expected.put("wrapped 3", 310.0 - WRAP);
+      // Its register wraps around in September, while it is on its way to another site.
+      IntStream.rangeClosed(1, 12)
+          .forEach(month -> expected.put("swapped " + month, expected.get("steady " + month)));
+      List.of("estimated 1", "wrapped 3", "swapped 9")
+          .forEach(key -> expected.put(key, Double.NaN));
       assertThat(rows("by-meter.csv", 0)).isEqualTo(expected);
 
+      expected.putAll(Map.of("estimated 1", 310.0, "wrapped 3", 310.0 - WRAP, "swapped 9", 290.0));
+      // What it used on 15 January lies between two series.
+      expected.put("hop 1", 300.0);
       expected.put("moved 7", 280.0);
       // It is at another site from 10 February to 19 May, and each series counts by itself.
       expected.put("back 2", 270.0);
@@ -85,7 +101,15 @@ class BillingPageTest {
       assertThat(rows("unchecked.csv", 0)).isEqualTo(expected);
       assertThat(rows("falls.csv", 0)).isEqualTo(Map.of("estimated 1", 1.0, "wrapped 3", 1.0));
 
-      List.of("estimated 1", "wrapped 3", "moved 7", "silent 9", "back 2", "back 5")
+      List.of(
+              "estimated 1",
+              "wrapped 3",
+              "moved 7",
+              "silent 9",
+              "back 2",
+              "back 5",
+              "swapped 9",
+              "hop 1")
           .forEach(key -> expected.put(key, Double.NaN));
       assertThat(rows("bills.csv", 0)).isEqualTo(expected);
       checkTariffs(expected);
@@ -121,7 +145,9 @@ class BillingPageTest {
           .startsWith(NEW_YEAR.plusDays(lastDay.getValue() + 1))
           .hasSizeBetween(29, 30);
     }
-    assertThat(gaps).extracting(row -> row.get("meter")).containsOnly("silent", "moved", "back");
+    assertThat(gaps)
+        .extracting(row -> row.get("meter"))
+        .containsOnly("silent", "moved", "back", "swapped", "hop");
   }
 
   /** The clocks change at an edge of this one. */
@@ -148,6 +174,7 @@ class BillingPageTest {
       String tariff = month < 7 ? "basic" : "night";
       peak.put("hourly " + month, 6.0 * days);
       peak.put("gap " + month, month == 1 ? Double.NaN : 6.0 * days);
+      peak.put("hop " + month, peak.get("gap " + month));
       peak.put("even " + month, 3.0 * days);
       byTariff.put("peak " + month, 10.0 * days);
       byTariff.put(tariff + " " + month, 10.0 * days);
@@ -172,6 +199,7 @@ class BillingPageTest {
       lines.append(line.formatted("steady", "s1", kwh));
       lines.append(line.formatted("estimated", "s2", day == 14 ? kwh + 11 : kwh));
       lines.append(line.formatted("back", day > 40 && day < 140 ? "s8" : "s7", kwh));
+      lines.append(line.formatted("swapped", day < 250 ? "s1" : "s2", kwh % 50_500));
       lines.append(line.formatted("wrapped", "s1", kwh % WRAP));
       lines.append(day > 79 && day < 250 ? "" : line.formatted("silent", "s3", kwh));
       lines.append(
@@ -186,6 +214,10 @@ class BillingPageTest {
       // Its silence ends within the peak hours.
       boolean silent = hour.getDayOfYear() == 15 && hour.getHour() < 17;
       lines.append(silent ? "" : line.formatted("gap", kwh));
+      // It misses all of that day's peak hours, and is then at another site.
+      boolean moved = !hour.toLocalDate().isBefore(NEW_YEAR.plusDays(14));
+      boolean away = hour.getDayOfYear() == 15 && hour.getHour() < 21;
+      lines.append(away ? "" : line.replace("s6", moved ? "s9" : "s6").formatted("hop", kwh));
     }
     return lines.toString();
   }

@@ -71,6 +71,11 @@ public final class LimitsCommand extends AdminCommand {
     ClusterClient.addParameter(query, "max_future", maxFuture);
     String url = admin + "/limits";
     JsonNode limits = query.length() == 0 ? client.get(url) : client.post(url + "?" + query);
+    if (closedThrough != null && limits.findValue("closed_through_ms") == null) {
+      throw new IOException(
+          "the gateway is too old, and ignored --closed-through. Upgrade every node, and run"
+              + " 'skerry upgrade --finalize'");
+    }
     return new Result(
         limits,
         "Writes by token. POINTS_PER_SECOND and NEW_SERIES_PER_HOUR are limits, and - means none.\n"
