@@ -13,3 +13,5 @@ Earlier fuzzing of queries used short texts, and so missed requests whose cost g
 All ran after the fixes to [filters](bugs/long_extra_filter_kills_gateway.md) and [remote reads](bugs/remote_read_cannot_be_stopped.md). The 400 seeds of every build also pass without those fixes, so each of those bugs has a test of its own.
 
 Two finds were the fuzzer's own. Rewriting classes allocated 2 GB on the first input. A query with 800 KB of character classes allocated 3.8 GB, where one of that size takes 235 MB without the fuzzer. So the caps are 16 times as high under Jazzer.
+
+An independent check found the caps of the seeded test, which every build runs, unchanged. The higher ones apply only under Jazzer, whose search therefore misses inputs that are less than about 16 times too slow.

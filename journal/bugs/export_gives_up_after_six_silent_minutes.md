@@ -11,3 +11,5 @@
 **Cost.** Behind a load balancer another gateway may answer those calls, so its own timeout must end a dead connection.
 
 **Test.** `ExportBodyTest.aSilentExportIsAwaitedOnlyWhileItsGatewayAnswers`.
+
+An independent check ran the script again, and it held.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `ExportLimitsTest.boundsMayBeInTheUnitsOfItsRows`.
+
+An independent check ran the script again, and it held.

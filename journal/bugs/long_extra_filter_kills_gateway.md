@@ -11,3 +11,5 @@
 **Cost.** A query may have 32 different filters, even if some cover others. With all selectors they may come to about 120,000 matchers.
 
 **Test.** `ScopeTest`, and `ReadFuzzTest.theFiltersPartsHaveEachSeriesInScopeOnce` for the answers.
+
+An independent check ran the script again, and a query with 32 filters of 18 KB each beside another token's reads and writes. Both held.

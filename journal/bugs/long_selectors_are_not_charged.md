@@ -8,6 +8,8 @@
 
 **Fix.** Every read is first charged 24 bytes for each of their characters.
 
-**Cost.** Such reads can get 422 or 503 for memory, as long queries can. A storage node still bounds its scans' tasks only by their coded size, 32 MiB in all, and not by what they take once compiled.
+**Cost.** Such reads can get 422 or 503 for memory, as long queries can.
 
 **Test.** `ExportLimitsTest.selectorsAreChargedBeforeTheyAreParsed`.
+
+An independent check sent one request of about 1 MB to each of ten routes. Another token's writes and reads all succeeded, within 0.13 s. Bursts ended [a storage node](long_expressions_kill_storage_node.md) and [a gateway](format_query_kills_gateway.md).

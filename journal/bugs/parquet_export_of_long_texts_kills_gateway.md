@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `ParquetColumnTest`, and `ExportLimitsTest.parquetsStatisticsBoundTextsThatTheyCut` through DuckDB.
+
+An independent check ran the script again, and it held. In Arrow's reader, the statistics of 205 columns of long texts bounded their values, and files of up to three row groups and 5M rows had the right sums.

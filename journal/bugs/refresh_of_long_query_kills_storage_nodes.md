@@ -11,3 +11,5 @@
 **Cost.** A long query computes some steps again that the cache had. A panel of one selector still has hundreds of ranges.
 
 **Test.** `CachedTaskTest`.
+
+An independent check ran the script again, and it held.

@@ -13,3 +13,5 @@ Java's HTTP clients cannot read trailers, and asking afterwards by an id could r
 **Cost.** One more copy of the bytes in the command.
 
 **Test.** `ExportLimitsTest.aRefusalAfterTheFirstRowsIsNamed` and `ExportBodyTest`.
+
+An independent check ran the script again, and it held.

@@ -11,3 +11,5 @@
 **Cost.** A request's selectors may take 1 MiB together. Prometheus sends one query at a time.
 
 **Test.** `ReadFuzzTest.escapedNamesDoNotMultiplyALongRemoteRead`.
+
+An independent check ran the script again, and it held.

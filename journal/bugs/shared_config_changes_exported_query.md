@@ -11,3 +11,5 @@
 **Cost.** A program that set one of the three in the environment must give the flag.
 
 **Test.** `ExportLimitsTest.aLookbackThatIsSetForInitIsNotTheExports`.
+
+An independent check ran the script again, and it held.

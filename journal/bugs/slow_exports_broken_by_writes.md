@@ -13,3 +13,5 @@
 **Cost.** Such exports use the temporary space that a stopping node needs too.
 
 **Test.** `ClusterReadTest.aNodeThatNeedsItsMemoryDoesNotWaitForASlowClient`. The script stays among the known issues.
+
+In an independent check's one run, all 16 exports were whole.

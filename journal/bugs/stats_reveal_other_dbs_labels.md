@@ -11,3 +11,5 @@
 **Cost.** Such reads lose the counts. A read's time still depends on what its regions hold for others.
 
 **Test.** `TokenSightTest.statsTellNothingOfOtherDbs`.
+
+An independent check ran the script again, and it held.

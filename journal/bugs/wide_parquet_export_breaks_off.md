@@ -11,3 +11,5 @@
 **Cost.** Files have no page indexes, so readers skip by row groups of about 1 MiB. The footer still grows with the row groups, and is charged.
 
 **Test.** `ExportLimitsTest.parquetHasNoLimitOfPointsHoweverManyItsColumns`.
+
+An independent check ran the script again, and it held.
