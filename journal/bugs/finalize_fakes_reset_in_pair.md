@@ -11,3 +11,5 @@
 **What failed.** Only leaving voids out, which faked other resets beside a restart.
 
 **Tests.** `ReplicaChoiceTest.aVoidOfTheSecondReplicaFakesNoReset`, `aCorrectionThatKeepsTheValueChangesNothingAtAnySkew` and `LastingAnswersTest`.
+
+An independent check found the adapted script as strict: it only passes through a finalized 0.9.0, and its verdict is unchanged. The settlement is now that of 0.9.0, so only `LastingAnswersTest` tries this release's own.

@@ -11,3 +11,5 @@
 **Left.** A range function whose argument is computed from data gets raw points, which are not judged.
 
 **Tests.** `ScanUseTest` and `PairCountersTest.aSubqueryOfASelectorSeesNoResetAtAChangeOfReplica`.
+
+An independent test ran twelve such queries through gateways and storage nodes of both releases. None failed, and no single sender's answer changed. `avg_over_time` and `min_over_time` beneath `increase` changed in 20 values of pairs that were 7 s apart, since they now get the samples that a counter does.

@@ -61,3 +61,5 @@ A forced recovery that makes up for a lost manifest did the same. We first thoug
 A restore that is run again must make the same manifests, byte for byte. So a new file's name comes from a digest of the manifest and the delete, and its size does not follow the upload's speed.
 It has epoch 0, which lets the first leader sweep away what an abandoned run has left. The fix is about 250 lines.
 `PairCopiesTest.noRestoreShowsWhatAnErasedReplicaHadOverwritten` tries both kinds of restore. No test takes a delete by replica through a forced recovery.
+
+An independent check found that test as strict since the real 0.8.0 stores its replaced point: the assertions are the same, and would fail if nothing had been replaced. The same commit rightly removed `RevisionsTest.allOfItWaitsForTheFinalize`, whose gates went with level 5, and raised each level in `SavedDirectoryTest` by one.

@@ -9,3 +9,5 @@
 **Cost.** A point or two for each such sample. What was rolled up before the finalize has no notes.
 
 **Tests.** `PairCountersTest.aRollupHidesNoSampleBehindACorrectionThatFollowsItAndADeleteStillTakesThatSample` and `LastingAnswersTest`.
+
+An independent test drew 90 counters, two thirds of them from two or three replicas with gaps, restarts, corrections and skew. The real 0.9.0 rolled up a part. No whole bucket's answer changed with the finalize, a further rollup, a restore or an import. No draw needed `SHOWN_AS`.

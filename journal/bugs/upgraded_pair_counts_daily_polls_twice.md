@@ -10,6 +10,8 @@
 
 **Cost.** One more pass over a pair's timestamps, which was not measured.
 
-**Left.** Exports and rollups do not warn, and a bucket keeps both samples. The manual says so.
+**Left.** Such polls still count twice until the interval is declared, and a bucket keeps both samples. [Exports and rollups](rare_polls_lose_warning_in_rollups.md) got the warning later, and [some reads](rare_polls_unwarned_in_long_export.md) have none.
 
 **Test.** `PairCopiesTest.weeklyPollsThatAreDaysApartCountOnceWithADeclaredInterval`.
+
+An independent check found the adapted script as strict: it only passes through 0.9.0. It judged a warning right here, since within the reach a daily poll looks like an event that the other replica missed.

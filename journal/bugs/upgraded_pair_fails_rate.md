@@ -7,3 +7,5 @@
 **Fix.** Such a sample lies in no gap, and takes no other value. It [stands in](../corrections-and-skew.md) for the void. That costs nothing.
 
 **Test.** `ReplicaChoiceTest.aSampleThatShowsInPlaceOfAVoidIsJudgedAfterARestart`.
+
+An independent check found the adapted script as strict: it only passes through a finalized 0.9.0, and its verdict is unchanged.

@@ -1,16 +1,14 @@
 """The last write wins (W9), and a missing file fails a read but never changes an answer (R2).
 
-Before an upgrade from 0.8.0 is finalized, a point without the replica label is flushed, and replica a overwrites it. The first file is missing from the store for a few seconds,
-just as a merge wants it, and is put back. All reads work again. A delete of replica a then passes over that file, so the overwritten value returns.
+In 0.8.0 a point without the replica label is flushed, and replica a overwrites it. The first file is missing from the store during the upgrade,
+just as the settlement and a merge want it, and is put back. All reads work again. A delete of replica a then passes over that file, so the overwritten value returns.
 The script also holds if the delete is refused. --control leaves the file in place.
 """
 import os, shutil, time
-from lib import BIN, CONTROL, DATA, Cluster, ms, release, until, verdict
+from lib import BIN, CONTROL, DATA, Cluster, ms, pass_through, release, release_0_8, until, verdict
 import glob
 
-c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica', '--replica-interval', '1h'], bin=release(), start=False)
-c.bin = BIN
-c.up()
+c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica'], bin=release_0_8())
 at = ms()
 
 
@@ -26,6 +24,9 @@ c.kill('s1')
 shutil.rmtree(c.dir + '/s1')  # The cached copy would hide the fault.
 if not CONTROL:
     os.rename(first, DATA + '/away')
+pass_through(c, release())
+c.down()
+c.bin = BIN
 c.up()
 for n in range(10):
     flush(f'other v={n} {at + n}')

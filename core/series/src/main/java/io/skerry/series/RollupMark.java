@@ -62,7 +62,12 @@ public record RollupMark(long resolutionMillis, Readers readers, Column column) 
      * At the time of one of those: the bits of a value that its sample shows in place of its own,
      * as one beside a counter's restart may.
      */
-    SHOWN_AS(11);
+    SHOWN_AS(11),
+    /**
+     * From format level 7, a 1 within each bucket that was made of {@linkplain
+     * ScanGuard#onRarePolls rare polls}, and so may count some twice.
+     */
+    DOUBTED(12);
 
     private static final Column[] BY_CODE = values();
     private final byte code;
@@ -73,11 +78,11 @@ public record RollupMark(long resolutionMillis, Readers readers, Column column) 
 
     /** Whether its points stand for their bucket's, and not for later ones. */
     public boolean isOfBucket() {
-      return this != HIDES && this != ENDS && !isOfShown();
+      return this != HIDES && this != ENDS && !isOfLevel7();
     }
 
-    public boolean isOfShown() {
-      return this == SHOWS || this == SHOWN_AS;
+    public boolean isOfLevel7() {
+      return this == SHOWS || this == SHOWN_AS || this == DOUBTED;
     }
   }
 

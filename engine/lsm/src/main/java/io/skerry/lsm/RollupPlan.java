@@ -15,7 +15,8 @@ import java.util.List;
  * @param coarsestMillis its buckets cut none in the files or under the cutoffs
  * @param months a rewrite keeps to one, so a bucket that ends at the next one's start is stored in
  *     two pieces
- * @param notesShown whether it may store {@link io.skerry.series.RollupMark.Column#SHOWS}
+ * @param notesShown whether it may store the notes {@linkplain
+ *     io.skerry.series.RollupMark.Column#isOfLevel7 of format level 7}
  */
 public record RollupPlan(
     List<FileInfo> files,

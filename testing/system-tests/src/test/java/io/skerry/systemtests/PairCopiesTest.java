@@ -171,6 +171,21 @@ class PairCopiesTest {
     for (int refresh = 0; refresh < 3; refresh++) {
       assertThat(cluster.client().get(panel).path("warnings").toString()).contains("count twice");
     }
+    String to = "--output=" + dir.resolve("weekly.csv");
+    assertThat(skerry("export", to, "--match=weekly_v")).contains("count twice");
+    // The longer result has begun to stream before the scan ends.
+    for (String step : List.of("1d", "1m")) {
+      String said =
+          skerry(
+              "export",
+              to,
+              "--query=sum_over_time(weekly_v[4w])",
+              "--start=" + START_SECONDS,
+              "--end=" + (START_SECONDS + 10_000 * (step.equals("1m") ? 60 : 200)),
+              "--step=" + step);
+      assertThat(said).contains("count twice");
+      assertThat(dir.resolve("weekly.csv")).content().doesNotContain("twice").endsWith("\n");
+    }
     assertThatIOException()
         .isThrownBy(() -> skerry("replica-label", "--interval=400d"))
         .withMessageContaining("of up to a year");

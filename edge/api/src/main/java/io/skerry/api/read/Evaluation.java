@@ -37,9 +37,10 @@ final class Evaluation implements AutoCloseable {
   /** How many slices a range is cut into if it does not fit. Each selects its series anew. */
   private static final int SLICES = 16;
 
-  private static final String RARE_POLLS =
+  static final String RARE_POLLS =
       "an HA pair's samples are further apart than the declared interval, so each poll may count"
-          + " twice: declare the longest interval with 'skerry replica-label --interval'";
+          + " twice: declare the longest interval with 'skerry replica-label --interval'."
+          + " Rollups that were made before that stay as they are";
 
   /**
    * Valid until the evaluation is closed.

@@ -50,6 +50,18 @@ final class ExportEndpoint {
   }
 
   void serve(Request request, JsonResponse out) throws IOException {
+    write(request, out);
+    // A scan tells of them only as it ends.
+    if (request.progress().cost().metRarePolls() && !request.hasWarned(Evaluation.RARE_POLLS)) {
+      if (out.hasBegun()) {
+        out.warnAtEnd(Evaluation.RARE_POLLS);
+      } else {
+        request.warnInHeader(List.of(Evaluation.RARE_POLLS));
+      }
+    }
+  }
+
+  private void write(Request request, JsonResponse out) throws IOException {
     Parameters parameters = request.parameters();
     boolean nanos = PointSelection.inNanos(parameters);
     String format = parameters.choice("format", "json", "csv", "parquet");

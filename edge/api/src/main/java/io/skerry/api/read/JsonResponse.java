@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
  * its own status. Once sending has begun, closing it unfinished breaks the connection.
  */
 public final class JsonResponse extends JsonWriter implements AutoCloseable {
+  /**
+   * As {@link ReadApi#BREAK_MARK_HEADER}, for a warning that arose after the headers had gone. All
+   * before its text is the complete export.
+   */
+  public static final String WARNING_MARK_HEADER = "skerry-warning-mark";
+
   private static final int BUFFERED_BYTES_MAX = 128 << 10;
 
   private final HttpExchange exchange;
@@ -41,9 +47,18 @@ public final class JsonResponse extends JsonWriter implements AutoCloseable {
     this.contentType = contentType;
   }
 
-  /** For a format that has no place for them. Call it before writing. */
-  void warnInHeader(List<String> warnings) {
-    warnInHeader(exchange, warnings);
+  /** Whether the headers have gone. */
+  boolean hasBegun() {
+    return stream != null;
+  }
+
+  /** Ends what has been written, for a client that has {@linkplain #WARNING_MARK_HEADER asked}. */
+  void warnAtEnd(String warning) {
+    String mark = exchange.header(WARNING_MARK_HEADER);
+    if (mark != null && !mark.isEmpty()) {
+      byte[] end = (mark + warning).getBytes(StandardCharsets.UTF_8);
+      bytes().write(end, 0, end.length);
+    }
   }
 
   static void warnInHeader(HttpExchange exchange, List<String> warnings) {

@@ -80,13 +80,13 @@ final class QueryExport implements ExportEndpoint.Source {
       boolean inPieces = wholeSeries && (typed || any(query, Pipeline::joins));
       if (query.passesAnyThrough() && isStoredOnce && fitsWriter && !inPieces) {
         division = null;
-        out.warnInHeader(warnings);
+        request.warnInHeader(warnings);
         return;
       }
     }
     try (evaluation) {
       Evaluation.Answer answer = queries.inTurn(request, evaluation);
-      out.warnInHeader(answer.notes().warnings());
+      request.warnInHeader(answer.notes().warnings());
       computed = ((Result.Matrix) answer.result()).series();
     } catch (QueryException failure) {
       boolean outgrown =
@@ -101,7 +101,7 @@ final class QueryExport implements ExportEndpoint.Source {
                 + " export it as CSV or Parquet");
       }
       request.budget().release(request.budget().reservedBytes());
-      out.warnInHeader(warnings);
+      request.warnInHeader(warnings);
     }
   }
 

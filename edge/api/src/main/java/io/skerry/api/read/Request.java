@@ -27,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -93,7 +94,8 @@ final class Request implements AutoCloseable {
   private final Lookbacks lookbacks;
   private final RetentionGaps gaps;
   private final RolledUpTimes rolledUp;
-  private final Consumer<String> warnInHeader;
+  private final Set<String> warnings = new LinkedHashSet<>();
+  private final Consumer<List<String>> setWarnings;
   private final ReplicaFilters replicas;
   private volatile @Nullable Future<?> deadline;
   private volatile Subject subject;
@@ -116,7 +118,7 @@ final class Request implements AutoCloseable {
     this.replicas = replicas;
     this.gaps = gaps;
     this.rolledUp = rolledUp;
-    warnInHeader = text -> JsonResponse.warnInHeader(exchange, List.of(text));
+    setWarnings = all -> JsonResponse.warnInHeader(exchange, all);
     this.lookbacks = lookbacks;
     parameters = new Parameters(exchange);
     subject = Subject.of(exchange);
@@ -255,6 +257,17 @@ final class Request implements AutoCloseable {
     return fetchAsItIs(replicas.translate(task));
   }
 
+  /** Adds warnings, for a format that has no place for them. Call it before any is sent. */
+  void warnInHeader(List<String> more) {
+    if (warnings.addAll(more)) {
+      setWarnings.accept(List.copyOf(warnings));
+    }
+  }
+
+  boolean hasWarned(String warning) {
+    return warnings.contains(warning);
+  }
+
   ReplicaFilters replicas() {
     return replicas;
   }
@@ -275,7 +288,7 @@ final class Request implements AutoCloseable {
     if (task instanceof ReadTask.StreamPoints points
         && !points.withRollups()
         && mayMeetRollups(task.filters())) {
-      warnInHeader.accept(rolledUp.warningForPoints());
+      warnInHeader(List.of(rolledUp.warningForPoints()));
     }
     run(requestFor(task), handler);
   }

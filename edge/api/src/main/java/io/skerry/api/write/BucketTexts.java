@@ -55,7 +55,7 @@ public record BucketTexts(RolledUpTimes rolledUp, boolean mayFlatten, int level)
     Bucket bucket = RollupTexts.bucketOf(text, nanos);
     RollupTexts.Note note = bucket == null ? RollupTexts.noteOf(text) : null;
     if (note != null && isResolution(note.mark().resolutionMillis())) {
-      if (note.mark().column().isOfShown() && !Feature.SHOWN_SAMPLES_NOTED.isOnAt(level)) {
+      if (note.mark().column().isOfLevel7() && !Feature.SHOWN_SAMPLES_NOTED.isOnAt(level)) {
         throw new Refusal(Feature.SHOWN_SAMPLES_NOTED.refusal("a rollup of this HA pair"));
       }
       Slice marked = Slice.of(note.mark().after(series));

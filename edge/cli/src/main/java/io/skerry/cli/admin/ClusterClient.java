@@ -1,5 +1,6 @@
 package io.skerry.cli.admin;
 
+import io.skerry.api.read.JsonResponse;
 import io.skerry.api.read.ReadApi;
 import io.skerry.runtime.security.Authorities;
 import java.io.IOException;
@@ -156,18 +157,20 @@ public final class ClusterClient {
       throws IOException {
     String url = gateway + "/api/v1/export";
     String mark = UUID.randomUUID().toString();
+    String warningMark = UUID.randomUUID().toString();
     var patience = new Patience(timeout, PROBE_INTERVAL, () -> statusOfReady(gateway) != 0);
     Answer refusal;
     try {
       HttpURLConnection connection = open("POST", url, Duration.ZERO);
       connection.setRequestProperty(ReadApi.BREAK_MARK_HEADER, mark);
+      connection.setRequestProperty(JsonResponse.WARNING_MARK_HEADER, warningMark);
       byte[] body = form.getBytes(StandardCharsets.UTF_8);
       if (patience.await(() -> post(connection, FORM, body).getResponseCode()) == 200) {
         String warnings = connection.getHeaderField(ReadApi.WARNINGS_HEADER);
         if (warnings != null) {
           URLDecoder.decode(warnings, StandardCharsets.UTF_8).lines().forEach(onWarning);
         }
-        return new ExportBody(connection.getInputStream(), mark, patience);
+        return new ExportBody(connection.getInputStream(), mark, warningMark, onWarning, patience);
       }
       refusal = patience.await(() -> read(connection));
     } catch (IOException | IllegalArgumentException failure) {

@@ -6,16 +6,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.skerry.api.read.ReadApi;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An export's bytes. The last few are held back, since they may be the gateway's {@linkplain
- * ReadApi#BREAK_MARK_HEADER reason for breaking off}, which is then thrown.
+ * ReadApi#BREAK_MARK_HEADER reason for breaking off}, which is then thrown, or a late warning.
  */
 final class ExportBody extends InputStream {
   private static final int PART_BYTES = 256 << 10;
 
   private final InputStream in;
   private final String mark;
+  private final String warningMark;
+  private final Consumer<String> onWarning;
   private final Patience patience;
   private final byte[] buffer = new byte[PART_BYTES + ReadApi.REASON_BYTES_MAX];
   private int position;
@@ -26,9 +31,16 @@ final class ExportBody extends InputStream {
   private int filled;
   private boolean ended;
 
-  ExportBody(InputStream in, String mark, Patience patience) {
+  ExportBody(
+      InputStream in,
+      String mark,
+      String warningMark,
+      Consumer<String> onWarning,
+      Patience patience) {
     this.in = in;
     this.mark = mark;
+    this.warningMark = warningMark;
+    this.onWarning = onWarning;
     this.patience = patience;
   }
 
@@ -57,7 +69,11 @@ final class ExportBody extends InputStream {
       filled = held;
       filled += patience.await(() -> in.readNBytes(buffer, held, buffer.length - held));
       if (filled < buffer.length) {
-        throwAnyReason();
+        String reason = cutAt(mark);
+        if (reason != null) {
+          throw new IOException(reason);
+        }
+        Optional.ofNullable(cutAt(warningMark)).ifPresent(onWarning);
         ended = true;
       }
       limit = ended ? filled : PART_BYTES;
@@ -65,12 +81,16 @@ final class ExportBody extends InputStream {
     return position < limit;
   }
 
-  private void throwAnyReason() throws IOException {
-    int found = new String(buffer, 0, filled, ISO_8859_1).indexOf(mark);
-    if (found >= 0) {
-      int start = found + mark.length();
-      throw new IOException(new String(buffer, start, filled - start, UTF_8));
+  /** Takes a mark off the end, and returns the text that followed it. */
+  private @Nullable String cutAt(String sought) {
+    int found = new String(buffer, 0, filled, ISO_8859_1).indexOf(sought);
+    if (found < 0) {
+      return null;
     }
+    int start = found + sought.length();
+    String text = new String(buffer, start, filled - start, UTF_8);
+    filled = found;
+    return text;
   }
 
   @Override

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
@@ -20,18 +22,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ExportBodyTest {
   private static final Duration BRIEF = Duration.ofMillis(1);
 
+  private final List<String> warnings = new ArrayList<>();
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 262_140, 262_144, 270_325, 270_334, 270_336, 270_337, 532_480})
   void aReasonIsThrownWhereverItBegins(int length) throws IOException {
     String rows = "0123456789".repeat(length / 10 + 1).substring(0, length);
     assertThat(read(rows)).isEqualTo(rows);
     assertThatThrownBy(() -> read(rows + "MARKm7 fell")).hasMessage("m7 fell");
+    assertThat(read(rows + "WARNin doubt")).isEqualTo(rows);
+    assertThat(warnings).containsExactly("in doubt");
   }
 
-  private static String read(String sent) throws IOException {
+  private String read(String sent) throws IOException {
     var patience = new Patience(Optional.empty(), BRIEF, () -> true);
     try (var body =
-        new ExportBody(new ByteArrayInputStream(sent.getBytes(UTF_8)), "MARK", patience)) {
+        new ExportBody(
+            new ByteArrayInputStream(sent.getBytes(UTF_8)),
+            "MARK",
+            "WARN",
+            warnings::add,
+            patience)) {
       return new String(body.readAllBytes(), UTF_8);
     }
   }

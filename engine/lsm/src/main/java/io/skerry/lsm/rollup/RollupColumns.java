@@ -50,6 +50,10 @@ final class RollupColumns {
     }
   }
 
+  void addDoubt(long resolutionMillis, long nanos) {
+    add(columnsOf(resolutionMillis), RollupMark.Column.DOUBTED, nanos, Points.INTEGER, 1);
+  }
+
   void add(long resolutionMillis, Bucket bucket) {
     Map<RollupMark.Column, Column> columns = columnsOf(resolutionMillis);
     bucket.forEachField((name, nanos, kind, bits) -> add(columns, name, nanos, kind, bits));

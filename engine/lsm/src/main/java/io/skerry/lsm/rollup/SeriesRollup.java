@@ -47,6 +47,9 @@ final class SeriesRollup {
   /** The other raw ones. */
   private final Points samplesNext = new Points();
 
+  /** By its end, a time within each bucket that may count polls twice. */
+  private final SortedMap<Long, Long> doubted = new TreeMap<>();
+
   private final boolean notesShown;
 
   SeriesRollup(
@@ -89,6 +92,8 @@ final class SeriesRollup {
 
   private void finish() {
     open.close(openMillis, columns);
+    series.doubtedBuckets(asked.between(range.minNanos(), endNanos - 1)).forEach(this::doubt);
+    doubted.values().forEach(nanos -> columns.addDoubt(resolutionAt(nanos), nanos));
     if (series.dependsOnUse()) {
       long knownThrough = shownNext.size() < NEIGHBOURS_MAX ? asked.maxNanos() : shownNext.last();
       keepDifferences(
@@ -146,7 +151,14 @@ final class SeriesRollup {
     }
   }
 
+  private void doubt(long nanos) {
+    doubted.merge(Rollup.bucketEnd(nanos, resolutionAt(nanos)), nanos, Math::max);
+  }
+
   private void addPoint(Points points, int at) {
+    if (notesShown && series.metRarePolls() && points.timestamps()[at] < endNanos) {
+      doubt(points.timestamps()[at]);
+    }
     add(Bucket.ofPoint(0, points.timestamps()[at], points.kinds()[at], points.values()[at]));
   }
 

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /**
  * Makes one series of its {@link Copies}: the raw ones by their {@link ReplicaChoice rank}, and
@@ -71,6 +72,13 @@ final class CopyJoin {
     return new StoredRollups(
             copies.rollups(false), wanted.use(), Set.of(), each -> alone(each, wanted, false))
         .laterNanos(RollupMark.Column.HIDES);
+  }
+
+  /** A time within each bucket of a range that was made of rare polls. */
+  LongStream doubtedBuckets(Copies copies, Selection wanted) {
+    return new StoredRollups(
+            copies.rollups(), wanted.use(), Set.of(), each -> decoder.partsOf(each, false))
+        .doubtedNanos(wanted.minNanos(), wanted.maxNanos());
   }
 
   /**

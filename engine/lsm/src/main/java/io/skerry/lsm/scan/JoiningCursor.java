@@ -165,6 +165,9 @@ final class JoiningCursor implements SeriesCursor {
 
   /** Raw points, which a function gives for a range, and any rollups. */
   private boolean load(Copies copies, Function<Selection, Parts> raw) {
+    if (!copies.rollups().isEmpty() && join.doubtedBuckets(copies, asked).findAny().isPresent()) {
+      guard.onRarePolls();
+    }
     return begin(
         copies.rollups().isEmpty()
             ? raw.apply(asked)

@@ -86,6 +86,19 @@ final class StoredRollups {
     return times.build().sorted().toArray();
   }
 
+  /** The times of {@link Column#DOUBTED} within an inclusive range, in no particular order. */
+  LongStream doubtedNanos(long minNanos, long maxNanos) {
+    LongStream.Builder times = LongStream.builder();
+    for (RollupMark mark : columns.keySet()) {
+      if (mark.column() == Column.DOUBTED) {
+        for (PointWalk each = read(mark, minNanos, maxNanos); each.hasPoint(); each.advance()) {
+          times.add(each.nanos());
+        }
+      }
+    }
+    return times.build();
+  }
+
   /** The times that {@link Column#SHOWS} tells of, each with any {@link Column#SHOWN_AS}. */
   NavigableMap<Long, OptionalLong> shownLater() {
     NavigableMap<Long, OptionalLong> shown = new TreeMap<>();

@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Goes through every series of some sources, for one who rolls them up. It reads in parts. */
@@ -29,6 +30,7 @@ public final class StoredSeries {
   private final CopyJoin join;
   private final Column column = new Column(false);
   private @Nullable Copies copies;
+  private boolean metRarePolls;
 
   /** The sources come oldest first. */
   public StoredSeries(List<Source> sources, long minNanos, long maxNanos, long pairReachNanos) {
@@ -36,10 +38,36 @@ public final class StoredSeries {
     range = Selection.of().between(minNanos, maxNanos);
     List<Source> read = minNanos <= maxNanos ? sources : List.of();
     walk = new CopiesWalk(OpenScans.of(read, range, IN_PARTS), IN_PARTS);
-    join = new CopyJoin(pairReachNanos, IN_PARTS);
+    join = new CopyJoin(pairReachNanos, new Listener());
+  }
+
+  private final class Listener implements ScanGuard {
+    @Override
+    public void check() {}
+
+    @Override
+    public int partPoints() {
+      return IN_PARTS.partPoints();
+    }
+
+    @Override
+    public void onRarePolls() {
+      metRarePolls = true;
+    }
+  }
+
+  /** Whether the raw points read of it so far have {@linkplain ScanGuard#onRarePolls any}. */
+  public boolean metRarePolls() {
+    return metRarePolls;
+  }
+
+  /** See {@link CopyJoin#doubtedBuckets}. */
+  public LongStream doubtedBuckets(Selection asked) {
+    return join.doubtedBuckets(copies(), asked);
   }
 
   public boolean next() {
+    metRarePolls = false;
     copies = walk.next() ? walk.copies() : null;
     return copies != null;
   }

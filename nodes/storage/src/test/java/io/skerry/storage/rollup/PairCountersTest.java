@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -109,6 +110,50 @@ final class PairCountersTest {
     assertThat(at(query, 90 * 60)).isEqualTo(1);
     region.delete("m", START + 61 * 60 * SECOND + 1, START + 62 * 60 * SECOND, false);
     assertThat(at(query, 90 * 60)).isZero();
+  }
+
+  /** The second rollup meets only buckets, and so has nothing but their notes to go by. */
+  @ParameterizedTest
+  @CsvSource({"10, false", "40, true"})
+  void rollupsKeepTheDoubtAboutPollsThatAreRarerThanDeclared(int minutesApart, boolean doubted)
+      throws IOException {
+    long day = 24 * HOUR;
+    for (long millis = START + HOUR; millis < START + 3 * day; millis += day) {
+      region.write("kwh", "m", "a", millis, 1.0);
+      region.write("kwh", "m", "b", millis + minutesApart * 60 * SECOND, 1.0);
+    }
+    region.flush();
+    assertThat(warns(START, START + 3 * day)).isEqualTo(doubted);
+
+    var kept =
+        List.of(new RollupPeriods.Kept(HOUR, 5 * day), new RollupPeriods.Kept(day, Policy.FOREVER));
+    Policy policy = Policy.KEEP_ALL.withPeriod(HOUR, RollupPeriods.after(HOUR, kept));
+    for (long clockMillis : List.of(START + 4 * day, START + 12 * day)) {
+      region.rollUp(policy, clockMillis);
+      assertThat(copies(Selection.Use.RESTORE)).doesNotContainKeys("a", "b");
+      assertThat(warns(START + day, START + 2 * day)).isEqualTo(doubted);
+      assertThat(warns(START + 3 * day, START + 4 * day)).isFalse();
+    }
+    region.delete("m", START + day + 1, START + 2 * day);
+    assertThat(warns(START + day + 1, START + 2 * day)).isFalse();
+    assertThat(warns(START, START + day)).isEqualTo(doubted);
+  }
+
+  private boolean warns(long fromMillis, long toMillis) {
+    var heard = new AtomicBoolean();
+    var guard =
+        new ScanGuard() {
+          @Override
+          public void check() {}
+
+          @Override
+          public void onRarePolls() {
+            heard.set(true);
+          }
+        };
+    long milli = RolledUpRegion.MILLI;
+    var _ = region.points(Selection.of().between(fromMillis * milli, toMillis * milli), guard);
+    return heard.get();
   }
 
   /** By replica, or by the name of a column of notes. */
