@@ -63,3 +63,4 @@ It has epoch 0, which lets the first leader sweep away what an abandoned run has
 `PairCopiesTest.noRestoreShowsWhatAnErasedReplicaHadOverwritten` tries both kinds of restore. No test takes a delete by replica through a forced recovery.
 
 An independent check found that test as strict since the real 0.8.0 stores its replaced point: the assertions are the same, and would fail if nothing had been replaced. The same commit rightly removed `RevisionsTest.allOfItWaitsForTheFinalize`, whose gates went with level 5, and raised each level in `SavedDirectoryTest` by one.
+The script `replica_delete_skips_damaged_file` broke once the last release was 0.9.0, in which a replica replaces nothing. It now writes with 0.8.0 and keeps the file away through the upgrade, with the same verdict.
