@@ -29,6 +29,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [A thousand storage nodes](thousand-nodes.md)
 - [Faults at full size](faults-at-full-size.md)
 - [A lost zone](lost-zone.md)
+- [Tidewire's day on 41 machines, through its faults](recovery-on-a-tight-store.md)
 - [What losing a site costs](lost-site.md)
 - [A cluster for 2M meters](sizing-meters.md)
 - [What a storage node's JVM costs: compilers, collector and memory](jvm-footprint.md) (superseded in part)
@@ -84,6 +85,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 
 - [Parsing by prediction](parsing.md)
 - [Reading input as its senders mean it](reading-input.md)
+- [Fuzzing writes to their widths](fuzzing-writes.md)
 - [Two spellings of one name](names-that-clash.md)
 - [The shapes that were slowest](ingest-shapes.md)
 - [Remote write with 15 labels a series](remote-write-labels.md) (superseded in part)
@@ -91,11 +93,13 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Import, OTLP, CSV and Parquet](import-and-export.md)
 - [Which series an OTLP point is in, and an export that copies exactly](otlp-identity-and-exact-copies.md)
 - [OTLP's names as they are sent](otlp-names-as-sent.md)
+- [A large OTLP batch, logged whole](otlp-batches-whole.md)
 - [Lines without a timestamp, and timestamps without a unit](untimed-lines.md)
 - [OTLP and Parquet without an object for each point](otlp-and-parquet-speed.md)
 - [One replica of an HA pair at a time](ha-pairs.md) (superseded)
 - [HA pairs: one rule that goes by timestamps](ha-pairs-by-timestamps.md) (superseded in part)
 - [HA pairs: a fixed rank between copies, its upgrade, and scans beside a pair](rank-of-copies.md)
+- [A correction is a sample of the replica that it corrects](corrections-and-skew.md)
 - [Revisions: corrections that outlast resends, read as later sources](revisions.md)
 - [HA pairs: a change of the replica label](ha-pairs-changes-of-label.md)
 - [Limiting a sender](limits.md)
@@ -159,6 +163,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Erasures and splits of an old region](chores-of-old-regions.md)
 - [A merge writes a file for each range of keys](merge-by-key-range.md)
 - [An S3 client whose deadlines work](s3-client.md)
+- [One window of calls to the store](one-window.md)
 - [What an answer from S3 proves](s3-answers.md)
 - [Cold reads behind a slow store](cold-reads.md) (superseded in part)
 - [What a move costs the object store](moves-and-the-store.md)
@@ -176,6 +181,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [A small read's cost follows its matches](small-reads.md)
 - [Long queries queue, and short ones pass](query-admission.md) (superseded in part)
 - [What a query's text can cost](query-input-limits.md)
+- [Fuzzing reads at their widths](fuzzing-reads.md)
 - [Streaming a series](streaming-exports.md)
 - [Making exports and read-backs faster](export-speed.md)
 - [A small query in a storm of large ones](glances.md) (superseded in part)
@@ -193,6 +199,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Joins, and queries that do not fit](joins.md)
 - [Local days and calendar months](calendar-steps.md)
 - [Bills that are right or refused](bills.md)
+- [Bills for a whole fleet](fleet-bills.md)
 - [A lookback for each selector](lookbacks.md)
 - [Exports of a query's result](exported-queries.md)
 - [Copies of rollups: carried whole, or refused](flattened-rollups.md)
@@ -214,6 +221,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [A purge waits out the uploads in doubt](uploads-in-doubt.md)
 - [Whose lease a change waits for](who-may-serve.md)
 - [Many erasures, and what a purge reaches](erasures.md)
+- [The audit remembers each delete](deletes-in-the-audit.md)
 - [Backup and restore](backup.md) (superseded in part)
 - [Damage in a backup, and holds](backup-damage-and-holds.md)
 - [Restoring points, and applying erasures](restore-and-erasures.md) (superseded in part)
@@ -237,6 +245,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Rolling upgrades: a format level in the object store](format-level.md) (superseded in part)
 - [Old releases: their data opens, and their nodes do not run](old-releases.md)
 - [Level 4 goes, and what it stored](level-4-goes.md)
+- [Level 5 goes](level-5-goes.md)
 - [Security: what is proved, and what it costs](security.md)
 - [Starting and stopping a local cluster](local-cluster.md)
 - [Alerts through other people's evaluators](evaluators.md)

@@ -3,6 +3,176 @@
 Each note is named after the script that showed its bug. It says who found it, its cause, the fix and its cost, what was tried in vain, and what is left.
 A note describes the code of its day. The [manual](../../docs/known-issues.md) lists what is open now.
 
+## Notes since 0.9.0
+
+- [The asset list was refused for 150,000 meters](asset_recipe_refused_for_a_fleet.md)
+- [An unreadable sector at a journal's end stops a topic after a loss of power](bad_sector_at_journals_end_stops_topic.md)
+- [Open: an heir that stops briefly is not set aside](briefly_stopping_heir_not_set_aside.md)
+- [The log blamed a broken export on its client](broken_export_is_blamed_on_client.md)
+- [Millions of buffered resends of one series gave its query 422](buffered_resends_fail_query.md)
+- [The recipe by meter billed a register's fall](by_meter_bills_a_fall.md)
+- [`step()` was no month inside a subquery, or beside `@`](calendar_step_is_no_month_in_subquery.md)
+- [Changing sets of fields ran a flush out of heap](changing_field_sets_kill_flush.md)
+- [A controller that was cut from the storage nodes never gave way](controller_cut_from_storage_never_yields.md)
+- [Open: a controller without the store keeps a slow node](controller_without_store_keeps_slow_node.md)
+- [Open: a gateway that is cut off stays ready](cut_off_gateway_stays_ready.md)
+- [A controller in a cut zone moved every region into it](cut_zone_takes_every_region.md)
+- [A damaged page of the audit let its deletes run again](damaged_audit_page_lets_delete_run_again.md)
+- [A delete beside rollups left a stale marker](delete_beside_rollups_leaves_stale_marker.md)
+- [A delete during a backup could not be undone from it](delete_during_backup_cannot_be_undone.md)
+- [A delete during a backup is undone only in the regions copied before it](delete_during_backup_is_undone_in_part.md)
+- [A delete took the whole of a bucket that was hidden in its grace](delete_in_grace_takes_whole_bucket.md)
+- [Early times were refused on import](early_times_refused_on_import.md)
+- [A restore silently undid an erasure that was made while it ran](erasure_during_match_restore_comes_back.md)
+- [Points that are erased during `restore --match` show again](erasure_during_match_restore_shows.md)
+- [An expiry renamed a second spelling's buffered points](expiry_renames_buffered_spelling.md)
+- [`skerry export` gave up after six silent minutes](export_gives_up_after_six_silent_minutes.md)
+- [`skerry export --timeout` waited for a frozen gateway](export_timeout_waits_for_frozen_gateway.md)
+- [An exported query was empty for bounds in milliseconds](exported_query_empty_for_millisecond_bounds.md)
+- [A backup that failed had added one and deleted another](failed_backup_deletes_older_one.md)
+- [A reader that failed while it loaded rows left the buffer in use](failed_load_leaves_buffer_in_use.md)
+- [A start that an outage cut short made the next one end when the store returned](failed_start_ends_node_at_stores_return.md)
+- [A log node's start that was cut short spent its marker](failed_start_spends_marker.md)
+- [A failover jammed a store that queues](failover_jams_store_for_good.md)
+- [The failover of a nearly full table ended gateways](failover_of_nearly_full_table_kills_gateways.md)
+- [A fast clock let a late copy of a delete run again](fast_clock_lets_late_delete_run_again.md)
+- [The finalize faked a reset in a pair](finalize_fakes_reset_in_pair.md)
+- [The first delete after a takeover held up every change of the settings](first_delete_holds_up_settings.md)
+- [After a whole restart, the first node back got every region](first_node_back_gets_every_region.md)
+- [Open: a panel of the fleet starves](fleet_panel_starves.md)
+- [A follower never got a file that an outage had withheld](follower_never_copies_missed_file.md)
+- [A forced recovery destroyed what a storage node had flushed to its disk](forced_recovery_destroys_flushed_files.md)
+- [A forecast in a settled file failed rules after a failover in an outage](forecast_fails_rules_after_failover_in_outage.md)
+- [A forgotten node came back drained](forgotten_node_returns_drained.md)
+- [A burst of long texts to format ended a gateway](format_query_kills_gateway.md)
+- [`format_query` refused `step()`](format_query_refuses_step.md)
+- [Large appends in flight can need more room than a restart has](full_log_disks_stop_restarted_topics_with_large_appends.md)
+- [A full spill's 503 blamed the sender's share of memory](full_spill_blames_memory.md)
+- [A log node on a full XFS disk never reached the room that it held for a restart](full_xfs_keeps_room_from_restart.md)
+- [Functions kept `__type__` and `__unit__`](functions_keep_type_labels.md)
+- [A gateway that restarted in a store outage renewed every limit on new series](gateway_restart_in_outage_renews_series_limit.md)
+- [A gateway did not start with an -Xmx](gateway_will_not_start_with_xmx.md)
+- [A node's hello told the key of command lines' digests](greeting_gives_key_of_command_digests.md)
+- [An heir's prefetches starved its manifests](heirs_prefetches_starve_their_manifests.md)
+- [Open: a held region is not tried in a store outage](held_region_never_tried_in_outage.md)
+- [A label that was named as the replica's passed the limit on new series](import_copies_pass_series_limit.md)
+- [An import dropped one of two values in a long line](import_drops_second_value_of_long_line.md)
+- [Imported rollups left a cached panel stale](imported_rollups_leave_cache_stale.md)
+- [`info` gave a series another resource's labels](info_gives_other_resources_labels.md)
+- [`info` with a matcher gave a series another resource's labels](info_matcher_gives_other_resources_labels.md)
+- [A join listed a series twice](join_lists_series_twice.md)
+- [A restore from a copied store ignored later deletes](keep_deletes_ignored_for_copied_store.md)
+- [A large fleet's known series were refused after a gateway's restart](known_replicas_refused_after_gateway_restart.md)
+- [Open: large entries starve their neighbours](large_entries_starve_neighbours.md)
+- [A large OTLP batch failed healthy nodes over](large_otlp_batch_fails_over_healthy_node.md)
+- [A large OTLP batch showed in part](large_otlp_batch_shows_in_part.md)
+- [A large `--spill` spilled nothing, and the forecast promised days](large_spill_spills_nothing_unwarned.md)
+- [Micrometer's last delta replaced a whole step](last_delta_replaces_whole_step.md)
+- [Nodes that restarted in an outage ended if no controller ran](late_controller_ends_restarted_nodes.md)
+- [A late copy of `skerry delete`'s second run took newer points](late_copy_of_drawn_id_deletes_again.md)
+- [A late copy of a delete ran again after 65,536 others](late_delete_runs_again_after_many_others.md)
+- [Slow exports with long lists ended a storage node](long_expressions_kill_storage_node.md)
+- [A long `extra_filters[]` ended a gateway](long_extra_filter_kills_gateway.md)
+- [A long label stored a series in another db](long_json_label_crosses_dbs.md)
+- [A long label spun a gateway's thread for good](long_json_label_hangs_gateway.md)
+- [Long selectors were charged to no budget](long_selectors_are_not_charged.md)
+- [One token's long runs of untimed lines starved another's](long_untimed_runs_share_one_queue.md)
+- [A second lost spilled file stopped writes for a minute](lost_spills_refuse_writes.md)
+- [A delete that was made up after a restore could take the cluster's own writes](made_up_delete_takes_own_flush.md)
+- [A malformed key stopped its region's flushes for good](malformed_key_stops_region_for_good.md)
+- [Many cached panels stalled a storage node at a flush](many_cached_panels_stall_flush.md)
+- [One request with a million measurements stalled a node for minutes](many_measurements_stall_node.md)
+- [An export of 600,000 buffered metrics ran out of memory](many_metrics_in_buffer_fail_export.md)
+- [Partly open: a series with thousands of replicas is read in quadratic time](many_replicas_read_slowly.md)
+- [`--max-age` left the billed month open](max_age_leaves_billed_month_open.md)
+- [`max_revision` was refused for series that stay raw](max_revision_refused_for_raw_meters.md)
+- [`max_revision` swapped two spellings until a flush](max_revision_swaps_spellings_until_flush.md)
+- [A meter that moved back was billed twice](meter_that_moves_back_billed_twice.md)
+- [Minutes and hours landed in 1970](minutes_and_hours_land_in_1970.md)
+- [Open: a hot region that has moved never catches up](moved_hot_region_never_catches_up.md)
+- [A predicate on a tag with no name deleted only revisions](nameless_predicate_deletes_only_revisions.md)
+- [A restore revives an erasure of which 0.8.0 kept no record](old_erasure_left_no_record.md)
+- [`limits --closed-through` succeeded at a gateway that ignored it](old_gateway_ignores_closing.md)
+- [One bad correction refused its whole request](one_bad_correction_drops_request.md)
+- [Open: one cut link stops a gateway's deletes](one_cut_link_stops_gateways_deletes.md)
+- [One db's delete stopped another's reads](one_dbs_delete_stops_others_reads.md)
+- [One db's deletes used up the room of all](one_dbs_deletes_refuse_all_others.md)
+- [Open: one death topples nodes with very many regions](one_death_topples_nodes_with_many_regions.md)
+- [One series in many forms ended a gateway](one_series_in_many_forms_kills_gateway.md)
+- [A resource had one series in JSON and another in protobuf](otlp_encoding_changes_series.md)
+- [OTLP's JSON stored `-0` as `0`](otlp_json_loses_negative_zero.md)
+- [One OTLP request of many scopes held other senders' writes](otlp_scopes_freeze_other_writes.md)
+- [A storage node could not restart on an XFS disk that its own cache had filled](own_cache_stops_start_on_xfs.md)
+- [Skew faked a reset in a subquery of an expression](pair_fakes_reset_in_subquery_of_expression.md)
+- [Open: lookbacks that are set at once pass their limit](parallel_lookbacks_pass_limit.md)
+- [Uploads that shared a slow link all timed out](parallel_uploads_all_time_out.md)
+- [Parquet exports of long texts ended a gateway](parquet_export_of_long_texts_kills_gateway.md)
+- [DuckDB found no NaN in a Parquet export](parquet_hides_withheld_bills.md)
+- [Prometheus counted a partial remote write as wholly failed](partial_remote_write_counts_as_all_failed.md)
+- [The peak recipe missed a gap between two sites](peak_misses_gap_between_sites.md)
+- [The peak recipe was refused for 50,000 meters](peak_recipe_refused_for_a_fleet.md)
+- [Prometheus 2 found no escaped metric by a regular expression](prometheus2_regex_misses_escaped_names.md)
+- [Open: a purge after splits floods the store](purge_after_splits_floods_store.md)
+- [Putting the latest disks back after an unseen rollback lost a flush](put_back_disks_name_removed_manifest.md)
+- [Rare polls lost their warning in exports and rollups](rare_polls_lose_warning_in_rollups.md)
+- [Rare polls count twice, unwarned, in a long export](rare_polls_unwarned_in_long_export.md)
+- [Refreshing a long query ended the storage nodes](refresh_of_long_query_kills_storage_nodes.md)
+- [A refused export said only "Premature EOF"](refused_export_says_premature_eof.md)
+- [The names in refused JSON stayed in a gateway](refused_json_names_stay_in_gateway.md)
+- [Refused lines without timestamps stopped other tokens](refused_untimed_lines_stop_other_tokens.md)
+- [Counting one write's new series got healthy nodes failed over](refused_wide_lines_fail_over_healthy_node.md)
+- [A remote read kept a core busy, and could not be stopped](remote_read_cannot_be_stopped.md)
+- [A notice about an unknown region ended a gateway](renumber_of_unknown_region_kills_gateway.md)
+- [A repeated delete succeeded and left a replica's sample](repeated_delete_leaves_hidden_copy.md)
+- [Connections that were reset kept their memory](reset_back_fill_leaks_body_memory.md)
+- [On a tight store, the first node back kept the others from starting](restart_gives_first_node_the_cluster.md)
+- [A node that restarted in an outage and lost its directory never used the store again](restarted_node_never_regains_store.md)
+- [A restore flattened rollups that were hidden when their backup was made](restore_flattens_rollups_in_grace.md)
+- [A restore of a delete's range lacks the twin that the delete took outside it](restore_lacks_twin_outside_range.md)
+- [A restore revived what an InfluxDB delete of 0.8.0 had erased](restore_revives_erasure_made_by_old_release.md)
+- [A restore revived an old erasure in a db with a slash](restore_revives_old_erasure_in_db_with_slash.md)
+- [A restored cluster stored a resent OTLP request twice](restored_cluster_doubles_resent_otlp.md)
+- [A longer period made the cluster forget restored rollups](restored_rollups_forgotten_by_longer_period.md)
+- [A restored void took a later correction](restored_void_takes_later_correction.md)
+- [A restored void takes a correction that is written beside the restore](restored_void_takes_racing_correction.md)
+- [Nodes that had left long ago delayed a failover](retired_gateways_delay_failover.md)
+- [A standby whose link returned deposed a healthy controller](returning_standby_deposes_controller.md)
+- [One rollback had two complaints, and a test knew one](rollback_complaint_depends_on_members.md)
+- [Rollups changed a bill with a NaN, and refused a restart](rollup_changes_bill_with_nan_or_restart.md)
+- [A rollup changed a corrected pair's increase](rollup_changes_increase_of_corrected_pair.md)
+- [The runbook's export and import undid a flushed correction and a delete](runbook_import_undoes_flushed_writes.md)
+- [An SDK's two deltas of one tick replaced each other](sdk_deltas_of_one_tick_overwrite.md)
+- [A shared file of settings changed an exported query](shared_config_changes_exported_query.md)
+- [A gap's energy was billed at the peak price](short_gap_billed_at_peak_unlisted.md)
+- [A site's rule waited behind the rules of the fleet](site_rule_waits_behind_fleet_rules.md)
+- [A disk that stalled emptied the cache](slow_disk_call_empties_cache.md)
+- [Writes break slow exports (open)](slow_exports_broken_by_writes.md)
+- [A slow link failed every backup](slow_link_fails_every_backup.md)
+- [A slow listing kept a topic without a leader](slow_listing_keeps_topic_leaderless.md)
+- [Open: slow uploads keep a hot region from splitting](slow_uploads_keep_hot_region_unsplit.md)
+- [Further spellings of an imported series passed the limit on new series](spellings_of_imports_pass_limit.md)
+- [A split behind a backlog of uploads failed reads](split_behind_uploads_fails_reads.md)
+- [A start without the store made purges wait 15 minutes](start_without_store_delays_purge.md)
+- [`stats=all` told a token what other dbs hold](stats_reveal_other_dbs_labels.md)
+- [A restore that stopped partway hid an erasure that it had undone](stopped_restore_hides_undone_erasure.md)
+- [Three errors of the store cancelled a search for voids](store_errors_cancel_search_for_voids.md)
+- [A store that refused puts cost a topic a voter](store_that_refuses_puts_costs_a_voter.md)
+- [One large request to a stuck region kept writes from its whole node](stuck_otlp_request_blocks_whole_node.md)
+- [An hour had the wrong tariff when the clocks changed](tariff_hour_wrong_when_clocks_change.md)
+- [A trickle flushed a region with 3.6M label sets every 2 s](trickle_flushes_large_region.md)
+- [Two brief stalls of a disk, hours apart, lost a spilled file](two_brief_stalls_lose_spilled_file.md)
+- [With two zones and a spare, the loss of either zone stopped writes](two_zones_either_loss_stops_writes.md)
+- [A `__type__` broke off an exported join](type_label_breaks_exported_join.md)
+- [An upgraded cluster merged OTLP's names silently](upgraded_cluster_merges_otlp_names.md)
+- [An upgraded cluster stored command lines in clear](upgraded_cluster_stores_command_lines.md)
+- [An upgraded pair's daily polls counted twice, unwarned](upgraded_pair_counts_daily_polls_twice.md)
+- [One void of 0.8.0 failed every rate](upgraded_pair_fails_rate.md)
+- [vmalert refused the manual's queries](vmalert_refuses_manuals_queries.md)
+- [One token's waiting exports shut out all others](waiting_exports_shut_out_other_tokens.md)
+- [Files that were fetched whole pushed out the pages that panels read](whole_files_push_out_read_pages.md)
+- [A wide Parquet export broke off](wide_parquet_export_breaks_off.md)
+- [A controller that had lost the log stayed active, and failed nothing over](zone_cut_from_log_stops_all_writes.md)
+
 ## The count for 0.8.0
 
 It has the 158 bugs that were known in 0.7.0, and 212 that were found since, many of them caused or left by a fix. The classes of the later ones are model-labelled.
