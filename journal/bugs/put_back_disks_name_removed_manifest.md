@@ -15,3 +15,5 @@ Found by the simulator (`BRIEF_ROLLBACK`), and then shown on real processes.
 **A wrong guess.** The first version held back every manifest that added no flush. `RestoredDeletesTest` then failed, and showed [another bug](made_up_delete_takes_own_flush.md).
 
 **Tests.** `RolledBackLogTest.aFlushThatItPassedIsInTheStoreAtEveryMoment`. `LateManifestTest` compared a restore with the files from before the failover, and now compares it with the region's committed files, which include the new flush.
+
+An independent check found `LateManifestTest` as strict: it still wants one exact list of files, with all that were flushed before.

@@ -19,3 +19,5 @@ Found in an independent run of the day on 41 machines, as a zone came back.
 **Left.** A zone's cut of 1 to 4 s can still end in a takeover.
 
 **Tests.** `TakeoverTest.aStandbyThatWasCutOffDeposesNobody`. `FailoverTest.aStandbyThatWasCutOffDoesNotActOnWhatItMissed` relied on this bug for its takeover. It now freezes the other controllers, and keeps its assertion.
+
+An independent check found the changed `FailoverTest` as strict: it still fails without `doubtMassDeath`. Its longer wait is for the setup alone.

@@ -11,3 +11,5 @@ Found by CI on a fresh clone of 0.9.0, in `RunbookTest.logDirectoriesOlderThanTh
 **Test.** It now also runs with a replica that is killed and demoted before the flush. That case gives CI's failure every time without the fix, and shows that the forced recovery works with two voters and a learner.
 
 **Other tests that roll disks back.** `writesOfAnotherHistoryAreExportedAndNotReplayed` takes the members' record back with the disks. `rolled_back_topic_stops_sound_ones` judges only a topic on its latest disks. `AlertsFireTest.forALogThatIsRolledBack` waits for a leader that is behind, and after a demotion there would be none. It now takes the record back too.
+
+An independent check found both changed tests as strict: their assertions are the same, and the rollback with a later record of members has a case of its own.

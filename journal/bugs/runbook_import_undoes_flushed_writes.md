@@ -18,3 +18,5 @@ Found by an independent test of the loss of a zone.
 **Left.** The export reads the store, so it cannot see writes that are unflushed in a cluster that serves again. The runbook says to flush first.
 
 **Tests.** `RunbookTest.anExportUndoesNoFlushedWriteOrDelete`. `writesOfAnotherHistoryAreExportedAndNotReplayed` expected the import to replace the flushed 9 with 4, and now expects the 9 to stay and the 4 to be set apart.
+
+An independent check found `writesOfAnotherHistoryAreExportedAndNotReplayed` stricter: every exported line must now be stored, where one was excused.

@@ -11,3 +11,5 @@ Found by an independent test of the core, with cuts between zones.
 **Cost.** In an outage of topic 0, standbys are not ready.
 
 **Test.** `TakeoverTest.aControllerThatIsCutFromOneRoleGivesWayOnce`.
+
+An independent check saw the takeover come with the standbys restarted during the cut, and after 15 s without a quorum. In the second case the standby goes by the word of the log nodes that miss the controller. In the model, whose log sends no heartbeats, it never comes.

@@ -57,7 +57,7 @@ lost += [] if c.export('old_v')[1] else ['old, after a rollback']
 
 assert influx() == 204, 'with no backup, nothing is in doubt'
 assert c.run('backup', '--url', c.url(), '--to', DATA + '/backups')[0] == 0
-assert influx() == 204
+assert influx() == 204 and c.get('/admin/deletes/audit')[0]['doubtful'], 'the audit takes the doubts before the finalize too'
 for id in 'l1', 'l2', 'l3', 's1', 'g1':
     switch(id, BIN)
 assert until(lambda: c.post('/admin/upgrade/finalize')[0] == 200, 60, 1)

@@ -4,19 +4,20 @@ import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.ControlMessage.Heartbeat;
 import io.skerry.controller.process.Ticks;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /** What the other nodes tell a standby of the active controller. */
 final class ControllerSightings {
   /** A node's word counts for this long, and one that starts has this long to join. */
   private static final int MEMORY_TICKS = 2 * Ticks.PER_SECOND;
 
+  /** As long as a node that had joined takes to notice a loss and be believed. */
+  private static final int JOINING_TICKS = 5 * Ticks.PER_SECOND;
+
   private final Ticks ticks;
   private final long epoch;
   private final Map<String, Long> missingSince = new HashMap<>();
-  private final Set<String> joined = new HashSet<>();
+  private final Map<String, Long> joinedEpochs = new HashMap<>();
   private long confirmedUntil;
   private long deniedUntil;
 
@@ -30,11 +31,7 @@ final class ControllerSightings {
       return;
     }
     String node = heartbeat.node().id();
-    if (heartbeat.session().epoch() >= epoch) {
-      joined.add(node);
-    } else {
-      joined.remove(node);
-    }
+    joinedEpochs.put(node, heartbeat.session().epoch());
     if (heartbeat.connected() && heartbeat.session().epoch() >= epoch) {
       missingSince.remove(node);
       confirmedUntil = ticks.now() + MEMORY_TICKS;
@@ -47,10 +44,16 @@ final class ControllerSightings {
     return ticks.now() < deniedUntil;
   }
 
-  /** Whether it has lost the controller. One that has yet to join may only wait for the store. */
+  /**
+   * Whether it has lost the controller, or cannot reach it to join. One that has never joined any
+   * may only wait for the store.
+   */
   boolean isUnserved(String node) {
     Long since = missingSince.get(node);
-    return since != null && joined.contains(node) && ticks.since(since) > MEMORY_TICKS;
+    long joined = joinedEpochs.getOrDefault(node, 0L);
+    return since != null
+        && joined > 0
+        && ticks.since(since) > (joined >= epoch ? MEMORY_TICKS : JOINING_TICKS);
   }
 
   /** Whether every node that the standby hears is served, so that a takeover would help none. */

@@ -205,16 +205,14 @@ final class Standby implements ControllerNode.Duty {
 
   /**
    * Whether the active controller answers this one, but misses most storage nodes or gateways. Only
-   * a standby that hears most of both steps in, so the two cannot take turns.
+   * a standby that hears most storage nodes steps in, so the two cannot take turns.
    */
   private boolean wouldServeMore() {
     return hearsay.anyAreUnserved()
         && !around.link().controllerWantsRelief()
         && !around.liveness().shortOfCpu()
         && (isMostOf(Role.STORAGE, hearsay::isUnserved)
-            || isMostOf(Role.GATEWAY, hearsay::isUnserved))
-        && isMostOf(Role.STORAGE, _ -> true)
-        && isMostOf(Role.GATEWAY, _ -> true);
+            || (isMostOf(Role.GATEWAY, hearsay::isUnserved) && isMostOf(Role.STORAGE, _ -> true)));
   }
 
   /** Whether this holds for most nodes of the role, of which only those that are heard count. */

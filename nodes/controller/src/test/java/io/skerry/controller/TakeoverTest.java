@@ -40,28 +40,53 @@ class TakeoverTest {
   @ParameterizedTest
   @EnumSource(names = {"LOG", "STORAGE", "GATEWAY"})
   void aControllerThatIsCutFromOneRoleGivesWayOnce(Role role) {
-    for (SimHost host : cluster.world.hosts(role)) {
-      cluster.world.network().cut(active.id(), host.id());
-      cluster.world.network().cut(host.id(), active.id());
-    }
-    awaitTakeover(10_000);
-    long epoch = controlEpoch();
-    cluster.run(30_000);
-    assertThat(controlEpoch()).isEqualTo(epoch);
+    cut(active, role);
+    assertOneTakeoverHelps();
+  }
 
-    cluster.world.host("s1").kill();
-    cluster.awaitServed(2_000);
+  @ParameterizedTest
+  @EnumSource(names = {"STORAGE", "GATEWAY"})
+  void soDoesOneThatWasElectedDuringItsCut(Role role) {
+    List<SimHost> others =
+        cluster.world.hosts(Role.CONTROLLER).stream()
+            .filter(host -> !host.equals(standby))
+            .toList();
+    cut(standby, role);
+    cluster.run(10_000);
+    others.forEach(SimHost::pause);
+    cluster.await("its claim", 10_000, cluster.controllers.get(standby.id())::active);
+    others.forEach(SimHost::resume);
+    assertOneTakeoverHelps();
+  }
+
+  @Test
+  void gatewaysThatHaveLeftDoNotKeepItInPlace() {
+    retireGateways();
+    cut(active, Role.STORAGE);
+    assertOneTakeoverHelps();
+  }
+
+  @Test
+  void twoThatEachMissOneRoleDoNotTakeTurns() {
+    for (SimHost controller : cluster.world.hosts(Role.CONTROLLER)) {
+      cut(controller, controller.equals(active) ? Role.STORAGE : Role.GATEWAY);
+    }
+    assertOneTakeover();
+  }
+
+  @Test
+  void aLongOutageOfTheLogDeposesNobody() {
+    long epoch = controlEpoch();
+    cluster.world.host("l1").pause();
+    cluster.run(20_000);
+    cluster.world.host("l1").resume();
+    cluster.run(20_000);
+    assertThat(controlEpoch()).isEqualTo(epoch);
   }
 
   @Test
   void nodesThatLeftLongAgoDelayNoFailover() {
-    for (int number = 10; number < 25; number++) {
-      SimHost gateway = cluster.world.addHost(Role.GATEWAY, "g" + number);
-      cluster.start(gateway);
-      cluster.run(1_000);
-      gateway.kill();
-    }
-    cluster.run(70_000);
+    retireGateways();
     active.pause();
     cluster.world.host("s1").pause();
     assertThat(cluster.awaitServed(10_000)).isLessThan(2_000);
@@ -106,6 +131,36 @@ class TakeoverTest {
     cluster.start(cluster.world.host("s1"));
     cluster.run(2_000);
     assertThat(cluster.stateOf("s1")).isEqualTo("up");
+  }
+
+  private void retireGateways() {
+    for (int number = 10; number < 25; number++) {
+      SimHost gateway = cluster.world.addHost(Role.GATEWAY, "g" + number);
+      cluster.start(gateway);
+      cluster.run(1_000);
+      gateway.kill();
+    }
+    cluster.run(70_000);
+  }
+
+  private void cut(SimHost controller, Role role) {
+    for (SimHost host : cluster.world.hosts(role)) {
+      cluster.world.network().cut(controller.id(), host.id());
+      cluster.world.network().cut(host.id(), controller.id());
+    }
+  }
+
+  private void assertOneTakeover() {
+    awaitTakeover(10_000);
+    long epoch = controlEpoch();
+    cluster.run(30_000);
+    assertThat(controlEpoch()).isEqualTo(epoch);
+  }
+
+  private void assertOneTakeoverHelps() {
+    assertOneTakeover();
+    cluster.world.host("s1").kill();
+    cluster.awaitServed(2_000);
   }
 
   private long controlEpoch() {

@@ -35,6 +35,7 @@ final class LastManifests {
   private final Set<Leader> unanswered = new HashSet<>();
   private final List<Leader> leaders;
   private boolean saving;
+  private boolean saved;
 
   /** Asks the log about each region that has writes beyond its checkpoint. */
   LastManifests(Services services, Regions regions) {
@@ -71,15 +72,23 @@ final class LastManifests {
       LOG.warn(
           "the log does not answer for {} regions, whose writes go to the store", leaders.size());
       leaders.forEach(leader -> leader.checkpointer().goOnWithoutLog());
+      watch();
+    }
+  }
+
+  /** An operator waits for this line, and the controller may hold the node until its time is up. */
+  private void watch() {
+    if (leaders.stream().allMatch(leader -> leader.checkpointer().hasSavedAll())) {
+      LOG.info("the store has all writes of those {} regions", leaders.size());
+      saved = true;
+    } else {
+      loop.after(POLL, this::watch);
     }
   }
 
   /** Calls back once the log has answered, or the store has all that it did not answer for. */
   void await(Runnable done) {
-    if (!saving && unanswered.isEmpty()) {
-      done.run();
-    } else if (saving && leaders.stream().allMatch(leader -> leader.checkpointer().hasSavedAll())) {
-      LOG.info("the store has all writes of those {} regions", leaders.size());
+    if (saving ? saved : unanswered.isEmpty()) {
       done.run();
     } else {
       loop.after(POLL, () -> await(done));

@@ -260,6 +260,32 @@ class RunbookTest {
     }
   }
 
+  /** The controller still runs, and would keep the node until another has its regions. */
+  @Test
+  void aStorageNodeThatStopsWithoutTheLogSaysThatItsWritesAreSaved() throws Exception {
+    try (var cluster = LocalCluster.start(dir, SHAPE)) {
+      cluster.killAll();
+      for (NodeProcess node : cluster.nodes()) {
+        node.start();
+      }
+      for (NodeProcess node : cluster.nodes()) {
+        node.awaitReady();
+      }
+      cluster.awaitHealthy();
+      Load.steady(cluster, LOAD).finishWithoutErrors();
+      NodeProcess node =
+          cluster.node(cluster.client().get("/admin/regions").get(0).path("leader").asString());
+      for (NodeProcess log : cluster.nodes("log")) {
+        log.kill();
+      }
+      node.sendTerminate();
+      String line = "the store has all writes";
+      Await.until("it says so, or ends", () -> !node.isAlive() || node.output().contains(line));
+      assertThat(node.output()).contains(line);
+      cluster.killAll();
+    }
+  }
+
   @Test
   void lostQuorum() throws Exception {
     try (var cluster = LocalCluster.start(dir, SHAPE)) {
