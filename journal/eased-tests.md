@@ -46,3 +46,17 @@ They send at a fixed rate and allow no 503, so they still need a machine that is
 
 **Weighed and not done.** A gateway refuses a request that it has not begun to parse after 2 s, though it admits one for 4 s. To parse small ones until 4 s would end some of those refusals.
 But it would also let a write that a pause held up for 2 to 4 s follow its correction.
+
+## The raise to format levels 6 and 7
+
+Someone who had no part in adaec16e judged its changes to tests, from the diff unless a run is named.
+
+| Change | Verdict |
+| --- | --- |
+| `FeatureTest` exempts three classes | Weaker, and narrowly so: one feature, with one condition in each class. Four tests need them to store unranked data |
+| Cases of `AnchoredTest`, `LateChangesTest`, `StoredResultsTest` and `JsonLinesTest` were removed | Sound. Each tested a cluster below level 6, where this release does not run. What they asserted after the finalize stays |
+| `SavedClusterTest.aRequestKnowsOfAFinalizeThatDiedHalfway` was removed | Its gate is gone, but level 7 has no such test. By the code, `closed_through` is refused for up to 5 s after such a finalize, which is safe |
+| Six scripts go from an earlier release through 0.9.0 | As strict. Their old data and verdicts are the same |
+| `late_delete_during_upgrade` expects 204 for 503 | Right at level 6, but it checked nothing there. It now wants the doubts in the audit before the finalize, and holds |
+| `backlog_before_finalize_undoes_correction` and `import_before_finalize_undoes_correction` | Their verdicts are the same, but they now start at level 6, so they no longer meet their first triggers. No cluster of this release can |
+| `replica_delete_skips_damaged_file` | **The raise broke it.** When run, its setup failed, since at level 6 a replica replaces no point. It has since been made to start on 0.8.0 |
