@@ -6,7 +6,7 @@
 
 **Cause.** Once rows had gone, the gateway could only break the connection.
 
-**Fix.** The command sends a random mark in the header `skerry-break-mark`. The gateway then ends a failed answer with that mark and the reason. The command holds back the last 8 KiB, and fails if they have the mark. Other clients still get a broken connection.
+**Fix.** The command sends a random mark in the header `skerry-break-mark`. The gateway then ends a failed answer with that mark and the reason. The command holds back the last bytes that may be that mark and reason, and fails if they are. Other clients still get a broken connection.
 
 Java's HTTP clients cannot read trailers, and asking afterwards by an id could reach another gateway.
 
@@ -14,4 +14,4 @@ Java's HTTP clients cannot read trailers, and asking afterwards by an id could r
 
 **Test.** `ExportLimitsTest.aRefusalAfterTheFirstRowsIsNamed` and `ExportBodyTest`.
 
-An independent check ran the script again, and it held.
+An independent check ran the script again, and it held. At first the command always held back 8 KiB, so a stalled export did not write a part that it had received, which `CommandFilesTest.anExportThatOverlapsOneWhichFailsIsWhole` showed.

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An export's bytes. The last few are held back, since they may be the gateway's {@linkplain
+ * An export's bytes. The last few are held back if they may begin the gateway's {@linkplain
  * ReadApi#BREAK_MARK_HEADER reason for breaking off}, which is then thrown, or a late warning.
  */
 final class ExportBody extends InputStream {
@@ -67,8 +67,8 @@ final class ExportBody extends InputStream {
       position = 0;
       limit = 0;
       filled = held;
-      filled += patience.await(() -> in.readNBytes(buffer, held, buffer.length - held));
-      if (filled < buffer.length) {
+      filled += patience.await(() -> in.readNBytes(buffer, held, PART_BYTES));
+      if (filled < held + PART_BYTES) {
         String reason = cutAt(mark);
         if (reason != null) {
           throw new IOException(reason);
@@ -76,9 +76,23 @@ final class ExportBody extends InputStream {
         Optional.ofNullable(cutAt(warningMark)).ifPresent(onWarning);
         ended = true;
       }
-      limit = ended ? filled : PART_BYTES;
+      limit = ended ? filled : Math.min(possibleStartOf(mark), possibleStartOf(warningMark));
     }
     return position < limit;
+  }
+
+  /** Where a mark, or the start of one, lies in the buffer's last bytes. Otherwise their end. */
+  private int possibleStartOf(String sought) {
+    int from = filled - ReadApi.REASON_BYTES_MAX;
+    String last = new String(buffer, from, filled - from, ISO_8859_1);
+    int found = last.indexOf(sought);
+    if (found < 0) {
+      found = last.length() - sought.length();
+      while (!sought.startsWith(last.substring(found))) {
+        found++;
+      }
+    }
+    return from + found;
   }
 
   /** Takes a mark off the end, and returns the text that followed it. */

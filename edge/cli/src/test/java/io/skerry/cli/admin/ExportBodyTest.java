@@ -25,7 +25,11 @@ class ExportBodyTest {
   private final List<String> warnings = new ArrayList<>();
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 262_140, 262_144, 270_325, 270_334, 270_336, 270_337, 532_480})
+  @ValueSource(
+      ints = {
+        0, 1, 262_130, 262_140, 262_141, 262_143, 262_144, 524_286, 270_325, 270_334, 270_336,
+        270_337, 532_480
+      })
   void aReasonIsThrownWhereverItBegins(int length) throws IOException {
     String rows = "0123456789".repeat(length / 10 + 1).substring(0, length);
     assertThat(read(rows)).isEqualTo(rows);
