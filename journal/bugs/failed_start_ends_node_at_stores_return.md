@@ -10,3 +10,5 @@ In that last case the node runs one number ahead of the store, so peers would no
 **Not chosen.** Handing the failed start's token to the next. Two clones of the directory would be one incarnation.
 
 **Test.** `StoreOutageTest.aStartThatTheOutageCutShortDoesNotEndTheNext`, with the put landed and lost.
+
+An independent check found that this [told an old copy of the store of the last start](old_copy_learns_of_last_start.md). 12 rounds of starts cut short before an outage lost no write, and a twin one number ahead did not disturb the moved gateway.

@@ -7,3 +7,5 @@
 **Fix.** A node's `Room` says whether its spill is full, in a field that 0.9.0 skips. The 503 then says `has no room`, and names the store, `--spill` and the disk.
 
 **Test.** `LiveFirstTest.aRefusalNamesAFullSpillAndNotTheMemoryThatItFills`.
+
+An independent check found that a gateway or storage node of 0.9.0 beside the new one only gives the old text, and that writes resume with the store.

@@ -7,3 +7,5 @@
 **Fix.** What is left free is an eighth of the budget or of the disk's room, whichever is less. The room is measured every 5 s, and bounds the forecast.
 
 **Test.** `SpillTest.theTimeLeftIsWhatAnOutageThenTakesToFillTheDisk`, on a disk that is smaller than the budget.
+
+An independent check found `writesAreRefusedOnceTheBudgetOrTheDiskIsUsedUp` as strict as before: its bounds are the new spare exactly, and narrower.

@@ -9,3 +9,5 @@
 **Not chosen.** Serving on with the store withheld. Flushes would then have waited for a controller, which is to be off that path.
 
 **Test.** `StoreOutageTest.restartedNodesRegainTheStoreWhileNoControllerRuns`. `aNodeWhoseStoreComesBackAsACopyPutsNoFileThere` also runs without controllers.
+
+An independent check found that log nodes of 0.9.0 ignore the question, and that a controller of 0.9.0 then confirms the start.

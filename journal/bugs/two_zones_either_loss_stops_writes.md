@@ -7,3 +7,5 @@
 **Fix.** Founders, repairs and balancing share `Topics.crowding`: a zone that must have two replicas is best the one that has two of topic 0. Topics that are placed otherwise move by themselves. The spare then takes less of the load.
 
 **Test.** `TopicKeeperTest.withTwoZonesEveryTopicHasItsSecondReplicaInTheSameOne`.
+
+An independent check upgraded such a cluster from 0.9.0 under load, with one log disk emptied. The topic moved, and the loss of the smaller zone then stopped nothing and lost none of 10,592 points.

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -274,16 +275,24 @@ class NewTopicTest {
       int beforeSlow = (int) problems.stream().takeWhile(it -> !namesASlowDisk(it, costs)).count();
       problems
           .subList(beforeSlow, problems.size())
-          .removeIf(it -> namesASlowDisk(it, costs) || it.what().startsWith("One more failure"));
+          .removeIf(it -> namesASlowDisk(it, costs) || lacksASlowNode(it, costs));
       assertThat(problems).as("seed %d", seed).isEmpty();
     }
   }
 
-  /** One disk may have drawn four times the cost of the others, and is then rightly set aside. */
   private static boolean namesASlowDisk(Problem problem, Map<String, Integer> costs) {
-    int usual = costs.values().stream().sorted().toList().get(1);
-    return costs.keySet().stream()
-        .filter(node -> costs.get(node) >= 4 * usual)
+    return slowNodes(costs)
         .anyMatch(node -> problem.why().startsWith(node + " is slow: a write to its disk"));
+  }
+
+  private static boolean lacksASlowNode(Problem problem, Map<String, Integer> costs) {
+    return problem.what().startsWith("One more failure")
+        && slowNodes(costs).anyMatch(problem.why()::contains);
+  }
+
+  /** One disk may have drawn four times the cost of the others, and is then rightly set aside. */
+  private static Stream<String> slowNodes(Map<String, Integer> costs) {
+    int usual = costs.values().stream().sorted().toList().get(1);
+    return costs.keySet().stream().filter(node -> costs.get(node) >= 4 * usual);
   }
 }

@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -167,12 +168,21 @@ public final class SimHost {
     Invariant.check(process == null, "a host runs one process");
     LOG.info("FAILED START {}", id());
     Disk opened = disk.openFor(new SimProcess(world, this));
-    var _ =
-        NodeDirectory.register(
-            stored ? store : store.copy(),
-            info,
-            world.random().nextLong(1, Long.MAX_VALUE),
-            start -> attemptNote.write(opened, start, store));
+    try {
+      var _ =
+          NodeDirectory.register(
+              store,
+              info,
+              world.random().nextLong(1, Long.MAX_VALUE),
+              start -> {
+                attemptNote.write(opened, start, store);
+                if (!stored) {
+                  throw new CancellationException();
+                }
+              });
+    } catch (CancellationException _) {
+      LOG.info("its put is lost");
+    }
   }
 
   /** Has every later start through the store leave this note. */

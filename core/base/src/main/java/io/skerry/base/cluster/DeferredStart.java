@@ -142,8 +142,9 @@ public final class DeferredStart {
     private boolean takeNumber(ObjectStore found) throws IOException {
       Incarnation before = last.incarnation();
       Optional<Incarnation> newest = NodeDirectory.newest(found, self.node());
-      if (newest.filter(stored -> stored.number() + 1 == before.number()).isPresent()) {
-        // The store went away as that start asked for its number.
+      if (newest.filter(stored -> stored.number() + 1 == before.number()).isPresent()
+          && !NodeDirectory.rulesOut(found, before)) {
+        // The store went away as that start asked for its number. An older copy never heard of it.
         newest = NodeDirectory.register(found, self.node(), before.token());
       }
       if (newest.equals(Optional.of(before))) {

@@ -360,6 +360,28 @@ final class StoreOutageTest {
     assertThat(copy.list("regions/")).isEqualTo(before);
   }
 
+  /** A record of the last start there would have the next take the copy for the directory's. */
+  @Test
+  void aCopyFromBeforeTheLastStartIsNotToldOfIt() {
+    start(0, 0, 1 << 20);
+    s1.kill();
+    SimStore copy = world.store().copy();
+    List<String> before = copy.list("incarnations/");
+    cluster.start(s1);
+    cluster.awaitReady(PATIENCE);
+    world.runFor(ofSeconds(2));
+    s1.kill();
+    world.store().setErrorChance(1);
+    copy.setErrorChance(1);
+    cluster.start(s1, copy);
+    cluster.awaitReady(PATIENCE);
+
+    copy.setErrorChance(0);
+    world.store().setErrorChance(0);
+    world.await("its end", PATIENCE, () -> !s1.running());
+    assertThat(copy.list("incarnations/")).isEqualTo(before);
+  }
+
   @Test
   void aSplitsChildrenTakeWritesWhileTheyWaitForTheStore() {
     long bufferBytes = 128 << 10;
