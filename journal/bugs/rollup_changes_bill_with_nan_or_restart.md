@@ -14,4 +14,4 @@ Found by an independent test of bills in 0.9.0.
 
 **Test.** `RollupReadsTest.aNanOrARestartInsideABucketChangesNoBill`.
 
-An independent test compared 548,800 answers for 400 counters with NaNs and restarts: raw, at 15m, rolled on to 1h, and imported. None differed.
+An independent test compared 548,800 answers for 400 counters with NaNs and restarts: raw, at 15m, rolled on to 1h, and imported. None differed. It also [mended bills from 0.9.0's buckets](old_rollup_hides_nan_from_bill.md).

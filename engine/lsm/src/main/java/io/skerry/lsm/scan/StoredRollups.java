@@ -57,7 +57,8 @@ final class StoredRollups {
     return switch (use) {
       case POINTS, REMOVAL, REMOTE_READ, REMOTE_COUNTERS, INSTANTS, COUNTER_INSTANTS, TRENDS ->
           EnumSet.of(Column.LAST);
-      case COUNTERS -> EnumSet.of(Column.LAST, Column.FALLS);
+      // Only the sum shows a NaN within a bucket.
+      case COUNTERS -> EnumSet.of(Column.LAST, Column.FALLS, Column.SUM);
       case COUNTER_WINDOWS -> EnumSet.of(Column.LAST, Column.SUM, Column.MIN, Column.MAX);
       case RESTORE -> EnumSet.allOf(Column.class);
       case SUMS -> EnumSet.of(Column.SUM);

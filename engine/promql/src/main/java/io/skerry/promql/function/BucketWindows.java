@@ -125,7 +125,7 @@ public final class BucketWindows {
         boolean inWindow = bucket.lastNanos() > lastExcluded;
         if (inWindow && window.doubtsFalls) {
           DoubtfulFall.check(bucket);
-        } else if (inWindow && bucket.falls() != 0 && points > 0) {
+        } else if (inWindow && points > 0 && (bucket.falls() != 0 || Double.isNaN(bucket.sum()))) {
           out[step] = Double.NaN;
         }
       }

@@ -108,6 +108,22 @@ final class RollupReadsTest {
     assertThat(pieces).isEqualTo(Map.of("gauge", 25, "nan", 26, "restart", 26));
   }
 
+  /** A bucket is parted only at its first NaN, and 0.9.0 parted it at none. */
+  @Test
+  void aNanThatOnlyABucketsSumShowsWithholdsTheBill() throws IOException {
+    var odd = new RolledUpRegion(16 << 20);
+    for (int minute = -60; minute <= 120; minute++) {
+      double kwh = minute == 10 || minute == 45 ? Double.NaN : 48_000.0 + minute;
+      odd.write("kwh", "nan", "", START + minute * MINUTE, kwh);
+    }
+    odd.flush();
+    long end = START + 2 * HOUR;
+    var bills = odd.query("consumption(kwh[90m])", end, end, HOUR);
+    assertThat(bills.toString()).contains("NaN");
+    odd.rollUp(HOURLY, end + 10 * HOUR);
+    assertThat(odd.query("consumption(kwh[90m])", end, end, HOUR)).isEqualTo(bills);
+  }
+
   @Test
   void anExportHasEachBucketsLastPoint() {
     var exported = region.points(Selection.of(), ScanGuard.NONE);
