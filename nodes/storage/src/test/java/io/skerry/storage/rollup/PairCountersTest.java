@@ -120,7 +120,7 @@ final class PairCountersTest {
     long day = 24 * HOUR;
     for (long millis = START + HOUR; millis < START + 3 * day; millis += day) {
       region.write("kwh", "m", "a", millis, 1.0);
-      region.write("kwh", "m", "b", millis + minutesApart * 60 * SECOND, 1.0);
+      region.write("kwh", "m", "b", millis + 60L * minutesApart * SECOND, 1.0);
     }
     region.flush();
     assertThat(warns(START, START + 3 * day)).isEqualTo(doubted);
