@@ -12,5 +12,3 @@ A start on another machine, a fence of `lost-disk` or a put that lands late leav
 **Test.** `RejoinTest.startsThatWereCutShortDoNotSpendTheMarker`. `aStartThatWasCutShortProvesNoOtherDisk` has old, empty and cloned disks, and `aMachineThatTheNodeHasLeftAndComesBackToWaits` a start elsewhere.
 
 An independent check found that starts cut short prove no old or empty disk, nor one that the node had left for a copy (4 runs, nothing lost), and that the marker passes to and from 0.9.0. `SharedMemoryMarkerTest` is as strict as before.
-
-An independent check found that `NewTopicTest.itsFirstElectionIsNoOutage` rightly allows "One more failure" after a slow disk is named, and made it require that the warning names the slow node. The first election is not its cause: a leader that is handed a topic reports before its followers have answered, so `status` warns for up to about 2 s, in the simulator also after a routine hand-over.

@@ -17,3 +17,5 @@ which is that the topic can survive one death.
 **Wrong guesses.** First, a change of leader, which would have called for a grace period. The replicas' own words showed the first election. Then, followers that were in step
 before their leader served. ed22081c was written for that, passed its test for the other reason, and broke `SplitPolicyTest`, whose model has no log nodes. Moving the condition
 inside the loop over voters made the new test fail again, and that showed the list to be empty.
+
+An independent check found that `NewTopicTest.itsFirstElectionIsNoOutage` rightly allows "One more failure" after a slow disk is named, and made it require that the warning names the slow node. The first election is not its cause: a leader that is handed a topic reports before its followers have answered, so `status` warns for up to about 2 s, in the simulator also after a routine hand-over.
