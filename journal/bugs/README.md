@@ -11,9 +11,11 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [The log blamed a broken export on its client](broken_export_is_blamed_on_client.md)
 - [Millions of buffered resends of one series gave its query 422](buffered_resends_fail_query.md)
 - [The recipe by meter billed a register's fall](by_meter_bills_a_fall.md)
+- [Open: the recipe by meter misses a fall between two sites](by_meter_misses_fall_between_sites.md)
 - [`step()` was no month inside a subquery, or beside `@`](calendar_step_is_no_month_in_subquery.md)
 - [Changing sets of fields ran a flush out of heap](changing_field_sets_kill_flush.md)
 - [A controller that was cut from the storage nodes never gave way](controller_cut_from_storage_never_yields.md)
+- [A controller that was elected inside a cut zone was never replaced](controller_elected_in_cut_zone_stays.md)
 - [Open: a controller without the store keeps a slow node](controller_without_store_keeps_slow_node.md)
 - [Open: a gateway that is cut off stays ready](cut_off_gateway_stays_ready.md)
 - [A controller in a cut zone moved every region into it](cut_zone_takes_every_region.md)
@@ -91,8 +93,10 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [Minutes and hours landed in 1970](minutes_and_hours_land_in_1970.md)
 - [Open: a hot region that has moved never catches up](moved_hot_region_never_catches_up.md)
 - [A predicate on a tag with no name deleted only revisions](nameless_predicate_deletes_only_revisions.md)
+- [A start without the store made an old copy of the store pass for the node's own](old_copy_learns_of_last_start.md)
 - [A restore revives an erasure of which 0.8.0 kept no record](old_erasure_left_no_record.md)
 - [`limits --closed-through` succeeded at a gateway that ignored it](old_gateway_ignores_closing.md)
+- [A bucket of 0.9.0 hid a NaN from a bill](old_rollup_hides_nan_from_bill.md)
 - [One bad correction refused its whole request](one_bad_correction_drops_request.md)
 - [Open: one cut link stops a gateway's deletes](one_cut_link_stops_gateways_deletes.md)
 - [One db's delete stopped another's reads](one_dbs_delete_stops_others_reads.md)
@@ -135,6 +139,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [A longer period made the cluster forget restored rollups](restored_rollups_forgotten_by_longer_period.md)
 - [A restored void took a later correction](restored_void_takes_later_correction.md)
 - [A restored void takes a correction that is written beside the restore](restored_void_takes_racing_correction.md)
+- [Gateways that had left kept a cut-off controller in place](retired_gateways_block_takeover.md)
 - [Nodes that had left long ago delayed a failover](retired_gateways_delay_failover.md)
 - [A standby whose link returned deposed a healthy controller](returning_standby_deposes_controller.md)
 - [One rollback had two complaints, and a test knew one](rollback_complaint_depends_on_members.md)
@@ -154,6 +159,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [A split behind a backlog of uploads failed reads](split_behind_uploads_fails_reads.md)
 - [A start without the store made purges wait 15 minutes](start_without_store_delays_purge.md)
 - [`stats=all` told a token what other dbs hold](stats_reveal_other_dbs_labels.md)
+- [A stopping storage node never said that its writes were saved](stop_hides_that_writes_are_saved.md)
 - [A restore that stopped partway hid an erasure that it had undone](stopped_restore_hides_undone_erasure.md)
 - [Three errors of the store cancelled a search for voids](store_errors_cancel_search_for_voids.md)
 - [A store that refused puts cost a topic a voter](store_that_refuses_puts_costs_a_voter.md)

@@ -43,8 +43,10 @@ class ClosedMonthsTest {
   @Test
   void aRollupRuleByALabelLeavesOtherSeriesTheirRevisions() throws Exception {
     try (LocalCluster cluster = LocalCluster.start(dir, "--small --storage 1 --regions 2")) {
-      String lines = "meter kwh=1 %d000000000\nfeeder,kind=substation kwh=2 %<d000000000";
-      assertThat(cluster.write(lines.formatted(END_SECONDS)).statusCode()).isEqualTo(204);
+      String lines =
+          "meter kwh=1 %d000000000\nfeeder,kind=substation kwh=2 %<d000000000"
+              .formatted(END_SECONDS);
+      assertThat(cluster.write(lines).statusCode()).isEqualTo(204);
       String rule = "period=30d&rollup=1h:50y&confirm=true&match=" + escape("{kind='substation'}");
       cluster.client().post("/admin/retention?" + rule);
 
