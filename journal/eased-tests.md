@@ -19,6 +19,7 @@ The machine had 32 cores and load averages of 60 to 250. [Another record](tests-
 | Missed limits on pauses passed on quieter reruns | `move-freeze-leader`, once, at a load average of 120 to 150 | **The miss is real:** 5.3 s against 2, with every answer right. That fits the fivefold wait while most nodes are short of CPU, which keeps starved nodes from being failed over. It was not changed, and is now among the known issues, without a script |
 | `GatewayNodeTest`'s lagging nodes got a quarter of the rows (316236539) | Both sizes, with and without the gateway's test for lagging nodes | Both pass, so it hid nothing. **It is stricter:** only the smaller size fails without that test, since the larger fills the gateway's memory |
 | `StoredResultsTest` compares again if two uncached reads differ (a2ca4ee64) | Seeds 0 to 14 | It still ends in an exact comparison, but excused any change between reads. **It now does so only once a retention is set.** All passed |
+| The simulator restarts a node whose start without the store was outdated (0edb3887f) | Nothing: it was read beside `DeferredStart`, for 0.10.0 | **It hides no wrong exit of a node that could have gone on.** It restarts only one that is still unstored, and whose store has a later start than its directory that is not its own. Such a node must end. One that ends with its own or its last start on record stays down and fails the run. It does not ask why the directory is behind, and the wait for readiness may now take twice as long |
 
 **The four cases that failed with settling.** One counts pruned objects, and one compares files' names, and passes if it asks for the newest manifest's. One wants no further checkpoint, and got the new leader's own.
 The fourth looked like a hang, and a first guess, that a second slow manifest was being read, was wrong. The old leader's settling told it of the claim, and with no controller it claimed back, as it should.

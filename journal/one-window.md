@@ -10,7 +10,7 @@ On a store that answered 429, prefetches won as often as the manifests that rule
 Every attempt of `S3Calls` takes a turn in the process's `CallWindow`, which has no clock or threads, and runs in the simulator. Backups and restores use the same client. A directory as the store has no window.
 
 - **Order.** A job's `StoreNeed` follows from its pool unless it names another: control, manifests, tables, waiting reads, uploads, spare work. Every eighth turn goes to the oldest waiter. A call more urgent than all that run need not wait.
-- **Size.** It is 16 when idle, and doubles each round trip while it is in use, up to 256. A 429 halves it. A delay over the tolerable one cuts it in proportion, down to one. For 5 s after that it grows by one a round trip, no read is hedged, and spare work gets a quarter of it.
+- **Size.** It is 16 when idle, and doubles each round trip while it is in use, up to 256. A 429 halves it, [but for a few that repeat](bugs/throttled_prefix_slows_failover.md). A delay over the tolerable one cuts it in proportion, down to one. For 5 s after that it grows by one a round trip, no read is hedged, and spare work gets a quarter of it.
 - **Distance.** The tolerable delay is 1.5 times that of a call that runs alone, but from 1 to 5 s.
 - **Hung calls.** One that a later, quick call has overtaken takes no place and shrinks nothing. A full window still lets a call go each second, or after a third of the latest delay, to find that out.
 - **Time-outs.** A `Transfer` is aborted after 15 s in which less than 8 KiB moved. Java cannot see what a socket still buffers, so an upload gets 15 s more for each MiB sent, up to four. A waiter gives up when the store has answered nobody for its call's limit, or after two minutes.
@@ -44,9 +44,16 @@ At 50 and 200 ms with no limit, 1,000 reads took seven or eight round trips, and
 ## What it costs
 
 - After an idle time, 64 fetches take three round trips in place of one. The calm day was not measured again.
-- A store that takes over 5 s for every call gets about three calls at once from a process, even if it could serve more.
+- A store that takes over 5 s for every call gets about three calls at once from a process, even if it could serve more. That [stalls a failover](bugs/very_slow_store_stalls_failover.md).
 - A large upload that hangs is given up after as much as 75 s, where its first attempt ended after 15.
 - A read that needs the very range that a queued prefetch has asked for waits at the prefetch's rank.
+
+## An independent check
+
+With 64 regions and live writes, it tried a store of 300 ms, 429 and hung uploads for one region, a black hole of 20 s, 6 s a call and then a death. All 174,400 acknowledged points were right, and no write was refused. The flush after the black hole took 14.6 s, and 11.9 s on 0.9.0.
+
+It found `S3ProcessTest`'s stalled upload as strict as before: the same stall, the same count of time-outs, and at most the same 5 s.
+`CallWindowTest` had been loosened for all five stores, though only one needs it. The other four must now end within 5% of the least time, with no time-out. Its other two changes are sound, but it has no store of over 5 s a call.
 
 ## Left to do
 

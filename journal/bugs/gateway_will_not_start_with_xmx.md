@@ -9,3 +9,5 @@ Found by an independent test of the operator's tools. The changelog of 0.9.0 adm
 **Fix.** Such an `-Xmx` is the default of `--heap`, and is not passed on. So the other sizes and the budgets follow from it, and `--heap` wins if both are given.
 
 **Test.** `JvmOptionsTest.anXmxCountsAsTheHeap`.
+
+An independent check started nodes with nine sets of options. Six started with the heap asked for, and two that could not fit were refused with the cause. With `-Xms2g -Xmx2g` and `--heap 1GiB`, the JVM refuses to start.

@@ -6,3 +6,4 @@ Found by an independent test of recovery on a store of finite capacity.
 - **Cause.** Every refused call retried by itself, so manifests were in a lottery with prefetches.
 - **Fix.** [One window](../one-window.md), served in order of need. In two runs the rule was answered after 12 and 9 s with no failure, and 1,100 calls were refused. Prefetches now end later on such a store.
 - **Tests.** `SlowStoreTest.aManifestPassesTheSpareCallsThatWaitForTheWindow` fails without it. `CallWindowTest` has the refusing store.
+- An independent check ran the script once more, and it held. [Its other trials](../one-window.md#an-independent-check) were of the window.

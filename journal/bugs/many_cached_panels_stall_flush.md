@@ -11,3 +11,5 @@ Found by an independent test of the limits.
 **Left.** That one pass, and the sort of the region's refreshed entries, still run on the loop.
 
 **Tests.** `ChangeLogTest` checks the pass against a model. The stall itself is shown only by the script, in `fixed/`, which takes minutes and so runs only at full size.
+
+An independent check found by reading that the one pass covers the same versions as the former walks, in both directions. `ChangeLogTest` passed.

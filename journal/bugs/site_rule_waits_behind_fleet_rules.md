@@ -19,3 +19,5 @@ Found on the national day, and traced by an independent review of the design.
 **Left.** Gateways do not yet bound a node's open scans by class, so the other places in which a read can wait all remain.
 
 **Test.** `ScanQueueTest.rulesOfSitesAndOfTheFleetTakeNoPlacesFromEachOther`.
+
+An independent check read the change and found no fault. It ran nothing against it.

@@ -9,3 +9,5 @@ Found by an independent review of the design, and shown on real processes.
 **Fix.** Both use one read, which answers with the bytes, that they are missing, or that the disk has not answered. Only a missing range is dropped. It costs nothing.
 
 **Test.** `HungCacheDiskTest.aCopyThatIsAskedForMeanwhileIsKept`.
+
+An independent check read the change and found no fault. It ran nothing against it.

@@ -21,3 +21,5 @@ With this fix the script's panel fetches 23 KB, against 1,375 on the same machin
 **Cost.** An heir whose cache is full of the last hour makes more, smaller requests. That has not been measured with moves.
 
 **Tests.** `SmallCacheTest`, and `FileFaultsTest.youngFilesThatOutgrowTheCacheAreNotFetchedWholeAgainAndAgain`, which had been deleted when an earlier remedy failed it.
+
+An independent check read the change and found no fault. It ran nothing against it.

@@ -42,16 +42,16 @@ class CallWindowTest {
 
     void get(int calls, StoreNeed need, String key) {
       unanswered[need.ordinal()] += calls;
-      IntStream.range(0, calls).forEach(_ -> loop.post(() -> ask(need, key)));
+      IntStream.range(0, calls).forEach(_ -> loop.post(() -> ask(need, key, false)));
     }
 
-    private void ask(StoreNeed need, String key) {
+    private void ask(StoreNeed need, String key, boolean refused) {
       var call = new AtomicReference<CallWindow.Call>();
-      call.set(window.ask(need, () -> loop.post(() -> send(call.get(), need, key))));
+      call.set(window.ask(need, () -> loop.post(() -> send(call.get(), need, key, refused))));
       window.admit(loop.nowNanos());
     }
 
-    private void send(CallWindow.Call call, StoreNeed need, String key) {
+    private void send(CallWindow.Call call, StoreNeed need, String key, boolean refused) {
       sent++;
       smallest = Math.min(smallest, window.size());
       long began = loop.nowNanos();
@@ -61,7 +61,7 @@ class CallWindowTest {
               () -> {
                 timedOut++;
                 call.onTimedOut(SILENCE.toNanos(), loop.nowNanos());
-                ask(need, key);
+                ask(need, key, refused);
               });
       loop.offload(
           Loop.Pool.IO,
@@ -78,8 +78,8 @@ class CallWindowTest {
             loop.after(
                 TURN_OF_REFUSED,
                 () -> {
-                  call.onRefused(loop.nowNanos());
-                  ask(need, key);
+                  call.onRefused(refused, loop.nowNanos());
+                  ask(need, key, true);
                 });
           });
     }
@@ -124,8 +124,10 @@ class CallWindowTest {
     double loaded = secondsUntilAnswered(StoreNeed.MANIFEST);
     double all = loaded + secondsUntilAnswered(StoreNeed.SPARE);
     assertThat(loaded).isLessThan(2 * least);
-    assertThat(all).isLessThan(1.2 * 3.5 * least);
-    assertThat(timedOut).isLessThan(sent / 20);
+    boolean underOneCallEach = rate < heirs;
+    assertThat(all).isLessThan((underOneCallEach ? 1.2 : 1.05) * 3.5 * least);
+    assertThat(timedOut).isLessThanOrEqualTo(underOneCallEach ? sent / 20 : 0);
+    assertThat(sent).isLessThan(2 * heirs * (400 + 160));
   }
 
   @ParameterizedTest

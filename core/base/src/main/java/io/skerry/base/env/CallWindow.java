@@ -35,6 +35,8 @@ public final class CallWindow {
   /** One turn in so many goes to whoever has waited longest, so that no need starves. */
   private static final int TURNS_PER_OLDEST = 8;
 
+  private static final int REFUSALS_EXCUSED_PER_SECOND = 8;
+
   /** One attempt, from when it asks for its turn. It ends once, in one of four ways. */
   public final class Call {
     private final StoreNeed need;
@@ -74,10 +76,15 @@ public final class CallWindow {
       leave(nowNanos);
     }
 
-    /** The store has asked for fewer calls. */
-    public void onRefused(long nowNanos) {
+    /**
+     * The store has asked for fewer calls. It may throttle one prefix alone, so a few requests that
+     * it refuses {@code again} are no news.
+     */
+    public void onRefused(boolean again, long nowNanos) {
       answeredNanos = nowNanos;
-      shrinkTo(sizeAtStart / 2, nowNanos);
+      if (!again || !excuseRefusal(nowNanos)) {
+        shrinkTo(sizeAtStart / 2, nowNanos);
+      }
       leave(nowNanos);
     }
 
@@ -116,9 +123,12 @@ public final class CallWindow {
   private long turnNanos;
   private long answeredNanos;
   private long shrunkNanos;
+  private long excusingNanos;
+  private int excused;
 
   public CallWindow(long nowNanos) {
     turnNanos = nowNanos;
+    excusingNanos = nowNanos;
     answeredNanos = nowNanos;
     shrunkNanos = nowNanos - WARY_NANOS;
   }
@@ -206,6 +216,14 @@ public final class CallWindow {
       boolean careful = isWary(nowNanos) || 2 * delayNanos > tolerableNanos() + distanceNanos;
       size = Math.min(MAX, size + (careful ? 1 / size : 1));
     }
+  }
+
+  private boolean excuseRefusal(long nowNanos) {
+    if (nowNanos - excusingNanos >= SECOND) {
+      excusingNanos = nowNanos;
+      excused = 0;
+    }
+    return ++excused <= REFUSALS_EXCUSED_PER_SECOND;
   }
 
   private void shrinkTo(double calls, long nowNanos) {

@@ -169,13 +169,14 @@ final class S3Calls {
     long deadlineNanos = System.nanoTime() + limit.toNanos();
     Duration patience = limit.compareTo(silenceMax) < 0 ? limit : silenceMax;
     RetryToken token = null;
+    boolean refused = false;
     for (int attempts = 1; ; attempts++) {
       // Signed before its turn, since credentials that are slow say nothing about the store.
       Attempt attempt = null;
       try {
         attempt =
             new Attempt(token == null ? forFirstAttempts : forRetries, request, body, patience);
-        return attempt.runInTurn(deadlineNanos, token == null && isHedged(request));
+        return attempt.runInTurn(deadlineNanos, token == null && isHedged(request), refused);
       } catch (IOException | SdkException failure) {
         if (attempt != null && !attempt.sent) {
           throw failure;
@@ -194,6 +195,7 @@ final class S3Calls {
           if (restNanos > leftNanos / 2) {
             throw failure;
           }
+          refused = true;
           rest(restNanos);
           continue;
         }
@@ -261,7 +263,7 @@ final class S3Calls {
       exchange = http.prepareRequest(signed.build());
     }
 
-    Reply runInTurn(long deadlineNanos, boolean hedged) throws IOException {
+    Reply runInTurn(long deadlineNanos, boolean hedged, boolean refusedBefore) throws IOException {
       long askedNanos = System.nanoTime();
       CallWindow.Call turn = turns.await(deadlineNanos - askedNanos);
       queuedNanos = Math.max(0, System.nanoTime() - askedNanos - turns.silentNanos());
@@ -269,7 +271,7 @@ final class S3Calls {
       Hedge<Reply> hedge = hedged ? hedge() : null;
       try (hedge) {
         try {
-          return runAndReport(turn);
+          return runAndReport(turn, refusedBefore);
         } catch (IOException failure) {
           if (hedge == null) {
             throw failure;
@@ -287,7 +289,7 @@ final class S3Calls {
       return new Hedge<>(exchange, silence, repeat, repeats, ALARMS);
     }
 
-    private Reply runAndReport(CallWindow.Call turn) throws IOException {
+    private Reply runAndReport(CallWindow.Call turn, boolean refusedBefore) throws IOException {
       try {
         Reply reply = run();
         turns.tell(now -> turn.onAnswered(transfer.delayNanos(), now));
@@ -298,7 +300,7 @@ final class S3Calls {
       } catch (S3Exception refusal) {
         if (refusal.isThrottlingException()) {
           rest(TURN_OF_REFUSED.toNanos());
-          turns.tell(turn::onRefused);
+          turns.tell(now -> turn.onRefused(refusedBefore, now));
         } else if (refusal.statusCode() < 500) {
           turns.tell(now -> turn.onAnswered(transfer.delayNanos(), now));
         }

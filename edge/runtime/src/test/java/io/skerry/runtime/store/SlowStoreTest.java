@@ -1,7 +1,9 @@
 package io.skerry.runtime.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.CallWindow;
@@ -21,7 +23,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -131,6 +135,35 @@ class SlowStoreTest {
       for (var put : spare) {
         assertThat(put.get()).isTrue();
       }
+    } finally {
+      over.complete(null);
+    }
+  }
+
+  @Test
+  void aKeyThatIsRefusedAgainAndAgainLeavesOthersTheirPlaces() throws Exception {
+    int others = CallWindow.USUAL / 2;
+    var refusals = new AtomicInteger();
+    var arrived = new CountDownLatch(others);
+    var over = new CompletableFuture<Void>();
+    try (MockAws s3 =
+        new MockAws(
+            request -> {
+              if (request.path().contains("hot")) {
+                return refusals.incrementAndGet() <= 4 ? new Reply(429, "") : new Reply(403, "");
+              }
+              arrived.countDown();
+              over.join();
+              return Reply.OK;
+            })) {
+      ObjectStore store = open(s3.url(), Duration.ofMinutes(1), Duration.ofMinutes(1));
+      assertThatIOException().isThrownBy(() -> store.put("hot/key", Slice.EMPTY));
+      for (int other = 0; other < others; other++) {
+        String key = "file/" + other;
+        Thread.startVirtualThread(new FutureTask<>(() -> store.putIfAbsent(key, Slice.EMPTY)));
+      }
+      // A full window lets one more call go each second.
+      assertThat(arrived.await(others / 2, SECONDS)).isTrue();
     } finally {
       over.complete(null);
     }
