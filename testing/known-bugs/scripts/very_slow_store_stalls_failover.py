@@ -3,7 +3,7 @@
 Reads must work again within 90 s. In the control a call takes 3 s.
 """
 import time
-from lib import *
+from lib import CONTROL, Cluster, ms, until, verdict
 
 c = Cluster(n=(3, 2, 1, 1), regions=64, s3=True, opts=dict(c='--balance off'))
 at = ms()
