@@ -181,7 +181,7 @@ class PairCopiesTest {
               to,
               "--query=sum_over_time(weekly_v[4w])",
               "--start=" + START_SECONDS,
-              "--end=" + (START_SECONDS + 10_000 * (step.equals("1m") ? 60 : 200)),
+              "--end=" + (START_SECONDS + 10_000L * (step.equals("1m") ? 60 : 200)),
               "--step=" + step);
       assertThat(said).contains("count twice");
       assertThat(dir.resolve("weekly.csv")).content().doesNotContain("twice").endsWith("\n");
