@@ -13,4 +13,6 @@ Found by an independent test of the fix that brought [one window](../one-window.
 | 10 s | 48 | 72 | 4,759 | 116 | 5,991 |
 | 14 s | 48 | 72 | 4,759 | 116 | 39,934 |
 
+The window stays, since the bugs that it fixed were worse: a store that fell behind in a failover never caught up.
+
 Not tried: raising the limit only once a window of one has long failed to bring the delay down.
