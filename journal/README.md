@@ -18,6 +18,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Where the time of the day goes](where-the-time-goes.md)
 - [Figures of 0.8.0 and before](figures-of-0.8.0.md)
 - [What the fixes of 0.9.0 cost](cost-of-the-fixes.md)
+- [What the fixes of 0.10.0 cost](cost-of-the-fixes-of-0.10.0.md)
 - [The national day on separate machines](national-day.md)
 - [Measuring the table](measuring-the-table.md)
 - [Measuring the full shape on one machine](measuring-the-full-shape.md)

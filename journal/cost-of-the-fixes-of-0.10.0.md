@@ -45,3 +45,7 @@ Every run wrote 5.00M points/s and exited with 0. No request was refused or fail
 ## What this does not measure
 
 It does not measure 150 nodes, S3 (the files were in a directory), merges (none ran, nor any rollup) or faults. It has one seed, and 30 measured seconds a run.
+
+## With a node killed
+
+0a720d75 ran the day once on twelve nodes with `--fault kill-storage@15`, beside builds and other tests. No write was refused and no read failed. All 26,114 answers and 37.7M points that were read back were right. The kill held a write for 0.2 s. The senders' p99 of 191 to 346 ms is that of a busy machine, and no measure of the code.

@@ -165,6 +165,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [A store that refused puts cost a topic a voter](store_that_refuses_puts_costs_a_voter.md)
 - [One large request to a stuck region kept writes from its whole node](stuck_otlp_request_blocks_whole_node.md)
 - [An hour had the wrong tariff when the clocks changed](tariff_hour_wrong_when_clocks_change.md)
+- [One throttled prefix slowed a whole node](throttled_prefix_slows_failover.md)
 - [A trickle flushed a region with 3.6M label sets every 2 s](trickle_flushes_large_region.md)
 - [Two brief stalls of a disk, hours apart, lost a spilled file](two_brief_stalls_lose_spilled_file.md)
 - [With two zones and a spare, the loss of either zone stopped writes](two_zones_either_loss_stops_writes.md)
@@ -173,6 +174,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [An upgraded cluster stored command lines in clear](upgraded_cluster_stores_command_lines.md)
 - [An upgraded pair's daily polls counted twice, unwarned](upgraded_pair_counts_daily_polls_twice.md)
 - [One void of 0.8.0 failed every rate](upgraded_pair_fails_rate.md)
+- [A store of over 5 s a call stalls a failover](very_slow_store_stalls_failover.md)
 - [vmalert refused the manual's queries](vmalert_refuses_manuals_queries.md)
 - [One token's waiting exports shut out all others](waiting_exports_shut_out_other_tokens.md)
 - [Files that were fetched whole pushed out the pages that panels read](whole_files_push_out_read_pages.md)
