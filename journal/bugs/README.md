@@ -93,6 +93,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [Minutes and hours landed in 1970](minutes_and_hours_land_in_1970.md)
 - [Open: a hot region that has moved never catches up](moved_hot_region_never_catches_up.md)
 - [A predicate on a tag with no name deleted only revisions](nameless_predicate_deletes_only_revisions.md)
+- [Open: a bucket's note overrides a later correction](noted_value_overrides_correction.md)
 - [A start without the store made an old copy of the store pass for the node's own](old_copy_learns_of_last_start.md)
 - [A restore revives an erasure of which 0.8.0 kept no record](old_erasure_left_no_record.md)
 - [`limits --closed-through` succeeded at a gateway that ignored it](old_gateway_ignores_closing.md)
@@ -103,6 +104,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [One db's deletes used up the room of all](one_dbs_deletes_refuse_all_others.md)
 - [Open: one death topples nodes with very many regions](one_death_topples_nodes_with_many_regions.md)
 - [One series in many forms ended a gateway](one_series_in_many_forms_kills_gateway.md)
+- [Open: OTLP batches end a small storage node](otlp_batches_exhaust_small_heap.md)
 - [A resource had one series in JSON and another in protobuf](otlp_encoding_changes_series.md)
 - [OTLP's JSON stored `-0` as `0`](otlp_json_loses_negative_zero.md)
 - [One OTLP request of many scopes held other senders' writes](otlp_scopes_freeze_other_writes.md)
@@ -132,6 +134,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [On a tight store, the first node back kept the others from starting](restart_gives_first_node_the_cluster.md)
 - [A node that restarted in an outage and lost its directory never used the store again](restarted_node_never_regains_store.md)
 - [A restore flattened rollups that were hidden when their backup was made](restore_flattens_rollups_in_grace.md)
+- [A restored cluster ran a delete again if a page of the audit had been lost](restore_forgets_deletes_of_lost_page.md)
 - [A restore of a delete's range lacks the twin that the delete took outside it](restore_lacks_twin_outside_range.md)
 - [A restore revived what an InfluxDB delete of 0.8.0 had erased](restore_revives_erasure_made_by_old_release.md)
 - [A restore revived an old erasure in a db with a slash](restore_revives_old_erasure_in_db_with_slash.md)

@@ -104,9 +104,10 @@ class QueryExportTest {
     assertThat(sql(count.formatted("<>"))).containsExactly("" + (METERS - 1));
     // DuckDB 1.5 goes by these bounds alone.
     String bounds =
-        "SELECT count(*) - count(stats_max_value) FROM parquet_metadata('%s') WHERE path_in_schema"
-            + " = 'value'";
-    assertThat(sql(bounds.formatted(file))).containsExactly("1");
+        "SELECT count(*) - count(stats_max_value) FROM parquet_metadata('"
+            + file
+            + "') WHERE path_in_schema = 'value'";
+    assertThat(sql(bounds)).containsExactly("1");
   }
 
   @Test
@@ -114,7 +115,7 @@ class QueryExportTest {
     var lines = new StringBuilder();
     for (int point = 0; point < 2 * 3000; point++) {
       String line = "%s,site=s1,meter=%d%s v=2 %d000000000\n";
-      long seconds = 1_767_222_000 + point % 2 * 10_800;
+      long seconds = 1_767_222_000 + point % 2 * 10_800L;
       lines.append(line.formatted("load", point / 2, ",firmware=" + point % 2, seconds));
       lines.append(line.formatted("cost", point / 2, "", seconds));
     }

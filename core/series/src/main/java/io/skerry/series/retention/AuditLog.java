@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -114,6 +115,12 @@ public final class AuditLog {
     return Stream.concat(pages(store).stream(), copied.filter(AuditLog::isPage))
         .distinct()
         .toList();
+  }
+
+  /** A page as it is stored, or else its copy. Empty if neither is sound. */
+  public static Optional<byte[]> soundBytes(ObjectStore store, String page) throws IOException {
+    Optional<byte[]> first = store.get(page).filter(AuditLog::isSound);
+    return first.isPresent() ? first : store.get(copyOf(page)).filter(AuditLog::isSound);
   }
 
   /** Those of some pages that are sound, or have a sound copy, by their keys. */

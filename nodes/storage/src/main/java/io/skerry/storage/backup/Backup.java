@@ -238,7 +238,7 @@ public final class Backup {
    * meaning, so a sound copy stays. Returns their keys.
    */
   private List<String> copyAuditLog() throws IOException {
-    Set<String> pages = new TreeSet<>(AuditLog.pages(copier.source()));
+    Set<String> pages = new TreeSet<>(AuditLog.pagesOrCopies(copier.source()));
     pages.addAll(AuditLog.pages(target));
     return copier
         .workforce()
@@ -261,7 +261,7 @@ public final class Backup {
   }
 
   private byte[] soundPage(String key) throws IOException {
-    Optional<byte[]> page = copier.source().get(key).filter(AuditLog::isSound);
+    Optional<byte[]> page = AuditLog.soundBytes(copier.source(), key);
     if (page.isEmpty()) {
       LostPages.note(target, key);
       throw new DataLossException(

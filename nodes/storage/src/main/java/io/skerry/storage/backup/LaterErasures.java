@@ -1,6 +1,5 @@
 package io.skerry.storage.backup;
 
-import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.LevelStore;
@@ -301,12 +300,13 @@ public final class LaterErasures {
     gaps.addAll(settings.get(AuditLog.GAPS).pages());
     List<AuditLog.Page> pages = new ArrayList<>();
     pages.add(settings.get(AuditLog.RECENT));
-    for (String key : AuditLog.pages(store)) {
-      try {
-        pages.add(AuditLog.pageAt(store, key));
-        soundPages.add(key);
-      } catch (MalformedException _) {
+    for (String key : AuditLog.pagesOrCopies(store)) {
+      AuditLog.Page page = AuditLog.soundPagesOrCopies(store, List.of(key)).get(key);
+      if (page == null) {
         knownPages.add(key);
+      } else {
+        pages.add(page);
+        soundPages.add(key);
       }
     }
     pages.forEach(page -> named.add(page.previous()));
