@@ -9,3 +9,5 @@ Found by an independent test of the fix that [stores pages twice](damaged_audit_
 **Fix.** A backup, and a restore that reads a cluster's store, list the copies too, and fall back on them. It costs one more listing. No independent test has tried this fix.
 
 **Test.** The script, in `fixed/`.
+
+**Tests that it changed.** `EarlierAuditTest` imitates an earlier release, but left a copy that only this one writes. `BackupCareTest` damaged a page and expected a refusal, though its copy was sound. They now remove or damage the copy too, and assert what they did.

@@ -196,6 +196,7 @@ class BackupCareTest {
       page = pages.findFirst().orElseThrow();
     }
     Files.writeString(page, "damaged");
+    Files.writeString(moved.resolve("cluster/audit-copies").resolve(page.getFileName()), "damaged");
     String second = "--store=" + dir.resolve("second");
     assertThatIOException()
         .isThrownBy(() -> skerry("restore", from, second, "--erasures-from=" + moved))

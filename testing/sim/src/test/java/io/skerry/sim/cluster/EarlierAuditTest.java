@@ -64,6 +64,8 @@ final class EarlierAuditTest {
     String page = AuditLog.pages(store).getFirst();
     List<AuditLine> paged = AuditLog.pageAt(store, page).lines();
     store.delete(page);
+    // An earlier release keeps no copy of a page.
+    store.delete(page.replace(AuditLog.PREFIX, "cluster/audit-copies/"));
     AuditLog.store(store, inClear(paged, NAME + ".*"));
     SettingsStore.update(
         store,
