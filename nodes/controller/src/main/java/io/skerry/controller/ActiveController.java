@@ -23,6 +23,7 @@ import io.skerry.controller.cluster.RegionMap;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.cluster.Surveys;
 import io.skerry.controller.cluster.Topics;
+import io.skerry.controller.health.BusyGateways;
 import io.skerry.controller.health.LogLinks;
 import io.skerry.controller.health.RollCall;
 import io.skerry.controller.health.SlowNodes;
@@ -68,6 +69,7 @@ final class ActiveController implements ControllerNode.Duty {
   private final EpochCheck epochCheck;
   private final Roster roster;
   private final RollCall rollCall;
+  private final BusyGateways busyGateways;
   private final LogLinks logLinks;
   private final Dispatcher dispatcher;
   private final RegionMap regions;
@@ -126,6 +128,7 @@ final class ActiveController implements ControllerNode.Duty {
     WaitBoard waits = new WaitBoard(around.loop());
     slowNodes = new SlowNodes(around, roster, waits, this::isBusy, this::onChange);
     rollCall = new RollCall(around, roster, slowNodes);
+    busyGateways = new BusyGateways(around, roster);
     logLinks = new LogLinks(around, roster, slowNodes);
     quarantine = new Quarantine(around, roster, regions, moves);
     drainer = new Drainer(around.ticks(), roster, regions, moves);
@@ -244,6 +247,7 @@ final class ActiveController implements ControllerNode.Duty {
       settings.chooseWitnesses(topics);
       roster.reviewLogContact(topics.allLed());
       rollCall.everySecond();
+      busyGateways.everySecond();
       logLinks.everySecond(topics);
       storeChecks.everySecond();
       slowNodes.everySecond(topics);
@@ -305,9 +309,13 @@ final class ActiveController implements ControllerNode.Duty {
         node.storeless = storeless;
         node.saturation.onStatus(saturated, around.ticks().now());
       }
-      case NodeStatus.Gateway(boolean needsIdentity, long resumed) when needsIdentity ->
+      case NodeStatus.Gateway(boolean needsIdentity, long resumed, long writeWaitMicros) -> {
+        node.writeWaitMicros = writeWaitMicros;
+        if (needsIdentity) {
           identities.give(node, process, resumed, () -> acknowledge(node, process));
-      case NodeStatus.Gateway _, NodeStatus.None _ -> {}
+        }
+      }
+      case NodeStatus.None _ -> {}
     }
     process.orders.forgetBlanksThrough(process.cursor.received());
     process.cursor.beat();

@@ -105,6 +105,7 @@ final class ModelStorage implements StorageLink.Listener {
   boolean replaysSlowly;
   boolean logSilent;
   boolean backlogged;
+  double scanCost;
   private final ModelCluster cluster;
   private final NodeContext context;
   private final Log log;
@@ -182,6 +183,13 @@ final class ModelStorage implements StorageLink.Listener {
             region.publishing = false;
           });
     }
+  }
+
+  /** Each region takes a hundredth of the threads' time, if the node has its CPU. */
+  @Override
+  public StorageLink.Scans takeScans() {
+    int permille = (int) (10 * held.size() * scanCost);
+    return new StorageLink.Scans(permille, permille > 500 ? 900_000 : 30_000);
   }
 
   @Override

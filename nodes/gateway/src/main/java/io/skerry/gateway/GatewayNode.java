@@ -47,6 +47,9 @@ public final class GatewayNode implements Node {
 
   private static final int SWEEPS_UNTIL_COMPLAINT = 10;
 
+  /** The controller is told that a write which must be sent again has waited for so long. */
+  private static final long RESEND_NANOS = 5_000_000_000L;
+
   private static final String SUPERSEDED = "a newer process has taken this gateway's id";
   private static final WriteResult STORED = new WriteResult.Stored();
 
@@ -361,16 +364,19 @@ public final class GatewayNode implements Node {
           meters.ended(write, STORED, loop.nowNanos());
           answer.run();
         });
-    commits.whenWritten(() -> close(write));
+    commits.whenWritten(() -> close(write, true));
   }
 
   private void end(Write write, WriteResult result) {
     meters.ended(write, result, loop.nowNanos());
     write.listener.onResult(result);
-    close(write);
+    close(write, result instanceof WriteResult.Stored);
   }
 
-  private void close(Write write) {
+  private void close(Write write, boolean stored) {
+    if (!write.backFill) {
+      link.waits().recordRequest(stored ? loop.nowNanos() - write.arrivedNanos : RESEND_NANOS);
+    }
     Invariant.check(--writesOpen >= 0, "a write is answered once");
     if (write.number < stopMark && --openBeforeStop == 0) {
       loop.post(onStopped);

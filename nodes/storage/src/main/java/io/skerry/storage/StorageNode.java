@@ -384,6 +384,12 @@ public final class StorageNode implements Node {
     }
 
     @Override
+    public StorageLink.Scans takeScans() {
+      var reading = scans.wideScans().take();
+      return new StorageLink.Scans(reading.busyPermille(), reading.waitMicros());
+    }
+
+    @Override
     public StorageLink.Backlog backlog() {
       return governor.backlog();
     }

@@ -36,6 +36,7 @@ public final class GatewayLink extends ControlLink {
   private volatile ControlMessage.@Nullable Outage outage;
   private int outageBeatsLeft;
   private long beatsAlone;
+  private long writeWaitMicros;
 
   /**
    * Starts to look for the controller.
@@ -134,7 +135,8 @@ public final class GatewayLink extends ControlLink {
 
   @Override
   protected NodeStatus status() {
-    return new NodeStatus.Gateway(identity == null, context.peers().resumedGeneration());
+    return new NodeStatus.Gateway(
+        identity == null, context.peers().resumedGeneration(), writeWaitMicros);
   }
 
   @Override
@@ -173,6 +175,9 @@ public final class GatewayLink extends ControlLink {
   @Override
   protected void beforeBeat(boolean withStatus) {
     examiner.beat(withStatus);
+    if (withStatus) {
+      writeWaitMicros = waits().takeRequestMicros();
+    }
     if (outageBeatsLeft > 0 && --outageBeatsLeft == 0) {
       outage = null;
     }

@@ -30,6 +30,7 @@ public final class StorageLink extends ControlLink {
   private FeedCursor cursor = new FeedCursor(reports);
   private @Nullable Supplier<ControlMessage.DeleteProgress> deleter;
   private @Nullable Function<ControlMessage.SweepLate, ControlMessage.LateSwept> lateSweeper;
+  private Scans scans = Scans.NONE;
   private boolean sendScheduled;
   private boolean hasOrders;
 
@@ -86,6 +87,11 @@ public final class StorageLink extends ControlLink {
       return new Backlog(List.of(), 0, -1, 0);
     }
 
+    /** Asked once a second, and tells of the time since. */
+    default Scans takeScans() {
+      return Scans.NONE;
+    }
+
     /** Whether work waits for a topic of which no leader answers. */
     default boolean missesLogLeader() {
       return false;
@@ -97,6 +103,11 @@ public final class StorageLink extends ControlLink {
     public Usage(long bufferBytes, long bufferLimit) {
       this(bufferBytes, bufferLimit, 0, 0);
     }
+  }
+
+  /** Its wide scans. See {@link NodeStatus.Storage}. */
+  public record Scans(int busyPermille, long waitMicros) {
+    public static final Scans NONE = new Scans(0, 0);
   }
 
   /** What waits for the object store. See {@link NodeStatus.Storage}. */
@@ -179,7 +190,9 @@ public final class StorageLink extends ControlLink {
         usage.tableBytes(),
         usage.tableLimit(),
         meter.emptyRegions(),
-        meter.unlabelledLead());
+        meter.unlabelledLead(),
+        scans.busyPermille(),
+        scans.waitMicros());
   }
 
   @Override
@@ -244,6 +257,7 @@ public final class StorageLink extends ControlLink {
   protected void beforeBeat(boolean withStatus) {
     if (withStatus) {
       meter.sample(context.loop().nowNanos());
+      scans = listener.takeScans();
       responder.reportLosses(active());
     }
     Address controller = active();

@@ -471,8 +471,11 @@ public final class Views {
   }
 
   private static String reasonOf(Member node) {
-    if (node.role() == Role.GATEWAY) {
+    if (!node.cutOffCause.isEmpty()) {
       return node.cutOffCause;
+    } else if (node.share.isReduced() && node.ailment().isEmpty()) {
+      return "it held up wide reads, and gets %d%% of a node's load"
+          .formatted(Math.round(100 * node.share.fraction()));
     }
     return node.health.sick() ? node.health.cause() : node.pace.evidence();
   }

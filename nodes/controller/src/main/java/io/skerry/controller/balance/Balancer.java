@@ -59,6 +59,14 @@ public final class Balancer {
   private static final double HEAT_SHARE_OF_MEAN = 0.5;
   private static final int MIN_REGIONS_FOR_HEAT = 8;
 
+  /** While most gateways' writes wait this long, loads mislead and each replay adds to the wait. */
+  private static final long LATE_WRITE_MICROS = 2_000_000;
+
+  private static final int LATE_MEMORY_TICKS = 5 * Ticks.PER_SECOND;
+
+  /** What lasts longer may be for want of balance, as when nodes were added to end it. */
+  private static final int LONGEST_PAUSE_TICKS = 60 * Ticks.PER_SECOND;
+
   private final ControllerContext around;
   private final Roster roster;
   private final RegionMap regions;
@@ -67,10 +75,13 @@ public final class Balancer {
   private final MoveQueue queue;
   private final MoveRation ration;
   private final Imbalance imbalance = new Imbalance();
+  private final Stragglers stragglers;
   private final Map<Member, Long> hotUntil = new HashMap<>();
 
   private long settledAt;
   private long lookedAt = -SETTLE_TICKS;
+  private long lateSince;
+  private long lateUntil;
   private boolean surveying;
 
   public Balancer(
@@ -85,6 +96,7 @@ public final class Balancer {
     this.queue = queue;
     ration = queue.ration();
     this.surveys = surveys;
+    stragglers = new Stragglers(around, queue);
   }
 
   public void everySecond(Supplier<Placer> placers) {
@@ -97,6 +109,8 @@ public final class Balancer {
     if (!around.settings().balance()) {
       return;
     }
+    boolean paused = pausesForWrites(now);
+    stragglers.review(roster.usable(Role.STORAGE), paused);
     Placer placer = placers.get();
     if (placer.nodes().isEmpty()) {
       return;
@@ -104,11 +118,23 @@ public final class Balancer {
     Map<Member, Double> weights = weigh(placer);
     double mean = BalancePlan.mean(placer, weights);
     imbalance.observe(weights, mean);
-    if (surveying || now < settledAt) {
+    List<Member> cut = surveying ? List.of() : stragglers.takeCut();
+    if (paused || !cut.isEmpty()) {
+      queue.keepOnlyRelief();
+    }
+    if (!cut.isEmpty()) {
+      survey(cut, () -> relieve(cut, placers.get()));
+    }
+    if (paused || surveying || now < settledAt) {
       return;
     }
     evenOutFollowers(placer);
-    List<Member> uneven = imbalance.uneven(placer.nodes(), this::isHot);
+    List<Member> uneven =
+        Stream.concat(
+                imbalance.uneven(placer.nodes(), this::isHot).stream(),
+                stragglers.takeGrown().stream())
+            .distinct()
+            .toList();
     List<Member> crowded = new MemoryPlan(placer.nodes()).crowded();
     if (uneven.stream().anyMatch(node -> movesAllowed() > 0 || imbalance.urgent(node))
         || (movesAllowed() > 0 && !crowded.isEmpty())) {
@@ -117,9 +143,28 @@ public final class Balancer {
                   sources(weights, mean, uneven).stream(), crowded.stream().limit(MAX_SOURCES))
               .distinct()
               .toList();
-      surveying = true;
-      surveys.ask(sources, () -> balance(uneven, sources, placers.get()));
+      survey(sources, () -> balance(uneven, sources, placers.get()));
     }
+  }
+
+  private boolean pausesForWrites(long now) {
+    List<Member> gateways = roster.usable(Role.GATEWAY);
+    long late = gateways.stream().filter(node -> node.writeWaitMicros > LATE_WRITE_MICROS).count();
+    if (2 * late > gateways.size()) {
+      lateSince = now < lateUntil ? lateSince : now;
+      lateUntil = now + LATE_MEMORY_TICKS;
+    }
+    return now < Math.min(lateUntil, lateSince + LONGEST_PAUSE_TICKS);
+  }
+
+  private void survey(List<Member> sources, Runnable plan) {
+    surveying = true;
+    surveys.ask(
+        sources,
+        () -> {
+          surveying = false;
+          plan.run();
+        });
   }
 
   /** Beyond the urgent ones. Overload skews the loads, and each replay would add to it. */
@@ -140,13 +185,21 @@ public final class Balancer {
             .toList();
   }
 
+  private void relieve(List<Member> cut, Placer placer) {
+    BalancePlan plan = new BalancePlan(placer, weigh(placer), movable(cut), targets(placer));
+    plan.mend(cut, MAX_STEPS);
+    begin(plan.steps());
+  }
+
   private void balance(List<Member> uneven, List<Member> sources, Placer placer) {
-    surveying = false;
     BalancePlan plan = new BalancePlan(placer, weigh(placer), movable(sources), targets(placer));
     plan.mend(uneven.stream().filter(imbalance::urgent).toList(), MAX_STEPS);
     plan.mend(uneven, Math.min(MAX_STEPS, movesAllowed()));
     plan.mendMemory(Math.min(MAX_STEPS, movesAllowed()));
-    List<Step> steps = plan.steps();
+    begin(plan.steps());
+  }
+
+  private void begin(List<Step> steps) {
     settledAt = around.ticks().now() + SETTLE_TICKS + Ticks.PER_SECOND;
     if (!steps.isEmpty()) {
       LOG.info("planning {} moves to even out load", steps.size());

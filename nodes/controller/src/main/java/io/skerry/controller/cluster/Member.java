@@ -124,6 +124,7 @@ public final class Member {
 
   public final StoreHealth health = new StoreHealth();
   public final Pace pace = new Pace();
+  public final Share share = new Share();
   public final Saturation saturation = new Saturation();
 
   /** For how many seconds it has said that the log is silent, while every topic had a leader. */
@@ -134,6 +135,9 @@ public final class Member {
 
   /** How many rounds running have said otherwise than {@link #unreachable}. */
   public int roundsToTheContrary;
+
+  /** What a gateway last reported. */
+  public long writeWaitMicros;
 
   /** Why a gateway cannot serve every region, by the {@code RollCall}; empty if it can. */
   public String cutOffCause = "";
@@ -227,6 +231,7 @@ public final class Member {
 
   public void onStatus(NodeStatus.Storage status) {
     storage = status;
+    share.onStatus(status);
     long reported = status.bytesPerSecond() + status.readsPerSecond();
     load = reportsTooEarly > 0 ? Math.max(load, reported) : reported;
     reportsTooEarly = Math.max(0, reportsTooEarly - 1);

@@ -2,7 +2,7 @@ package io.skerry.controller.cluster;
 
 import io.skerry.controller.process.Ticks;
 
-/** The verdict of {@code SlowNodes} on one storage or log node. It is not recorded. */
+/** The verdict of {@code SlowNodes} or {@code BusyGateways} on one node. It is not recorded. */
 public final class Pace {
   /** A node stays aside until it has been well for this long, doubled at each relapse. */
   private static final long FIRST_REST_TICKS = 15 * Ticks.PER_SECOND;

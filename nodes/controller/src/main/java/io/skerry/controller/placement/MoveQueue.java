@@ -47,6 +47,15 @@ public final class MoveQueue {
     return waiting.isEmpty();
   }
 
+  public boolean hasAnyFrom(Member node) {
+    return waiting.stream().anyMatch(step -> step.from().equals(node));
+  }
+
+  /** Forgets the moves that have not begun, but for those that relieve a straggler. */
+  public void keepOnlyRelief() {
+    waiting.removeIf(step -> !step.from().share.isReduced());
+  }
+
   /** Starts as many moves as the limits allow, and forgets those that events have overtaken. */
   public void pump() {
     if (startsTick != ticks.now()) {

@@ -60,7 +60,8 @@ public final class Placer {
       rate += node.leads.isEmpty() ? 0 : (double) node.load;
     }
     idleWeight = IDLE_BYTES_PER_SECOND + IDLE_SHARE_OF_MEAN * rate / regions;
-    mean = shareOf(rate + idleWeight * regions);
+    double shares = nodes.stream().mapToDouble(node -> node.share.fraction()).sum();
+    mean = shareOf(rate + idleWeight * regions) * (nodes.isEmpty() ? 1 : nodes.size() / shares);
   }
 
   /**
@@ -97,8 +98,9 @@ public final class Placer {
     return mean;
   }
 
+  /** What a node must not be given of an even share counts as load that it has. */
   public double weight(Member node) {
-    return (double) node.load + idleWeight * node.leads.size();
+    return (double) node.load + idleWeight * node.leads.size() + (1 - node.share.fraction()) * mean;
   }
 
   public double weight(Region region, Member leader) {

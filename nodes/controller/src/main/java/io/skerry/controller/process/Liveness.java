@@ -143,6 +143,11 @@ public final class Liveness {
     Objects.requireNonNull(pulses.get(node.id())).starved = starved;
   }
 
+  public boolean starved(String id) {
+    Pulse pulse = pulses.get(id);
+    return pulse != null && pulse.starved;
+  }
+
   /**
    * Call on taking over. A standby that has lost most nodes was probably cut off itself, and its
    * claim got through with the first packets after that. So they get time to be heard again. One

@@ -65,6 +65,10 @@ public final class ReadService {
     return shared.memory().usedBytes();
   }
 
+  public WideScanMeter wideScans() {
+    return shared.wideScans();
+  }
+
   /** Calls back once no region is half sent. Gateways can ask other nodes for all the rest. */
   public void prepareToStop(Runnable done) {
     onStopped = done;

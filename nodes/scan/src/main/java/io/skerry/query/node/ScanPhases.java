@@ -3,6 +3,7 @@ package io.skerry.query.node;
 import io.skerry.base.env.Loop;
 import java.util.Locale;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /** Where a run's time has gone. It is in one phase at a time, so they add up. Used on the loop. */
 final class ScanPhases {
@@ -29,9 +30,11 @@ final class ScanPhases {
   private final long beganNanos;
   private Phase current = Phase.IDENTICAL;
   private long sinceNanos;
+  private @Nullable WideScanMeter meter;
 
-  ScanPhases(Loop loop) {
+  ScanPhases(Loop loop, @Nullable WideScanMeter meter) {
     this.loop = loop;
+    this.meter = meter;
     beganNanos = loop.nowNanos();
     sinceNanos = beganNanos;
   }
@@ -40,7 +43,18 @@ final class ScanPhases {
     long now = loop.nowNanos();
     nanos[current.ordinal()] += now - sinceNanos;
     sinceNanos = now;
+    if (meter != null) {
+      meter.onChange(current, next, now);
+    }
     current = next;
+  }
+
+  void end() {
+    enter(Phase.GATEWAY);
+    if (meter != null) {
+      meter.onEnded();
+      meter = null;
+    }
   }
 
   /** Up to the latest change of phase, like the two below. */

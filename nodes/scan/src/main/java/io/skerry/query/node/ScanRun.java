@@ -69,7 +69,9 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     this.send = send;
     this.crowded = crowded;
     this.onEnd = onEnd;
-    phases = new ScanPhases(services.loop());
+    // An export goes at its client's pace, and so node by node.
+    boolean metered = !request.streamed() && !ScanClass.of(request).narrow();
+    phases = new ScanPhases(services.loop(), metered ? services.wideScans() : null);
     cached = request.cached() && services.settings().resultCacheBytes() > 0;
     client = request.client().orElse(ReadClient.UNKNOWN);
     wanted =
@@ -321,7 +323,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
   void end() {
     if (!ended) {
       ended = true;
-      phases.enter(Phase.GATEWAY);
+      phases.end();
       services.slow().onEnded(client, phases, cost());
       if (waitingIn != null) {
         waitingIn.cancel(this);

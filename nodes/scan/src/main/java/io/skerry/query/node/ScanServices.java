@@ -36,7 +36,8 @@ record ScanServices(
     IdleCores idleCores,
     ResultCache results,
     IdenticalScans identical,
-    SlowScans slow) {
+    SlowScans slow,
+    WideScanMeter wideScans) {
   static ScanServices of(
       NodeContext context, RegionSource regions, ResultCache results, ReadSettings settings) {
     var memory = new QueryMemory(settings.memoryBytes());
@@ -59,7 +60,8 @@ record ScanServices(
         new IdleCores(context.loop()),
         results,
         new IdenticalScans(context.metrics()),
-        new SlowScans(context.loop(), context.metrics()));
+        new SlowScans(context.loop(), context.metrics()),
+        new WideScanMeter(context.loop(), settings.parallelism()));
   }
 
   /** What the node tells gateways of its delay. */

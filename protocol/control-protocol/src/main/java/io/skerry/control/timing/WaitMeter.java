@@ -29,6 +29,19 @@ public final class WaitMeter {
 
   private final Map<Address, Mean> nodes = new LinkedHashMap<>();
   private final List<Mean> topics = new ArrayList<>();
+  private Mean requests = new Mean();
+
+  /** Notes how long a whole request of live points waited for its answer. */
+  public void recordRequest(long nanos) {
+    requests.add(nanos);
+  }
+
+  /** Returns the mean of those, or 0, and starts afresh. */
+  public long takeRequestMicros() {
+    Mean taken = requests;
+    requests = new Mean();
+    return taken.count == 0 ? 0 : taken.micros();
+  }
 
   /**
    * Notes that rows for this storage node and topic were acknowledged so long after they were first

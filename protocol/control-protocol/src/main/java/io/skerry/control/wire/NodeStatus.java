@@ -36,6 +36,8 @@ public sealed interface NodeStatus {
    * @param emptyRegions how many of the regions it leads hold nothing
    * @param unlabelledLead by how many of its regions' latest sampled rows those with no partition
    *     label outnumber the others
+   * @param scanPermille the share of its query threads' time that wide scans took; 0 from 0.9.0
+   * @param scanWaitMicros how long the mean wide scan was in its queues and on those threads
    */
   @Tag(2)
   record Storage(
@@ -58,10 +60,13 @@ public sealed interface NodeStatus {
       long tableBytes,
       long tableLimit,
       int emptyRegions,
-      int unlabelledLead)
+      int unlabelledLead,
+      int scanPermille,
+      long scanWaitMicros)
       implements NodeStatus {
     public static final Storage NOTHING =
-        new Storage(0, 0, 0, 0, false, false, 0, 0, "", "", 0, List.of(), 0, -1, 0, 0, 0, 0, 0, 0);
+        new Storage(
+            0, 0, 0, 0, false, false, 0, 0, "", "", 0, List.of(), 0, -1, 0, 0, 0, 0, 0, 0, 0, 0);
   }
 
   /**
@@ -90,7 +95,8 @@ public sealed interface NodeStatus {
    * Whether a gateway still lacks its {@link GatewayIdentity}.
    *
    * @param resumed if it has started without the store, its last stored start's generation; else 0
+   * @param writeWaitMicros the mean wait of the last second's live writes; 0 from 0.9.0
    */
   @Tag(4)
-  record Gateway(boolean needsIdentity, long resumed) implements NodeStatus {}
+  record Gateway(boolean needsIdentity, long resumed, long writeWaitMicros) implements NodeStatus {}
 }

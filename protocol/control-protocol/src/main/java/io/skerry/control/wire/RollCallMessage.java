@@ -35,7 +35,7 @@ public sealed interface RollCallMessage {
   @Tag(5)
   record Absent(long round, List<Address> nodes) implements RollCallMessage {}
 
-  /** From the controller to a gateway, each round: it misses leaders that another one reaches. */
+  /** From the controller to a gateway, each round: its clients are better off elsewhere. */
   @Tag(6)
   record CutOff() implements RollCallMessage {}
 
