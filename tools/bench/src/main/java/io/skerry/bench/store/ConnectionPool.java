@@ -5,6 +5,7 @@ import io.skerry.bench.wire.Connection;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
@@ -61,12 +62,18 @@ public final class ConnectionPool implements AutoCloseable {
   public void postUntilStored(String path, String headers, Body body)
       throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
-      Connection.Reply reply = post(path, headers, body.array(), body.length());
-      if (reply.status() / 100 == 2) {
-        return;
-      }
-      if (reply.status() < 503 || attempt == MAX_ATTEMPTS) {
-        throw new IOException("a write got " + reply.status() + ": " + reply.text().strip());
+      try {
+        Connection.Reply reply = post(path, headers, body.array(), body.length());
+        if (reply.status() / 100 == 2) {
+          return;
+        }
+        if (reply.status() < 503 || attempt == MAX_ATTEMPTS) {
+          throw new IOException("a write got " + reply.status() + ": " + reply.text().strip());
+        }
+      } catch (ClosedChannelException gatewayOutOfUse) {
+        if (attempt == MAX_ATTEMPTS) {
+          throw gatewayOutOfUse;
+        }
       }
       Thread.sleep(RETRY_DELAY);
     }
