@@ -123,6 +123,21 @@ class SendersLabelsTest {
         .containsExactlyInAnyOrder("{tariff=\"night\"}=1.0", "{tariff=\"day\"}=8.0");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "r"})
+  void aResourceWithOnlyItsServicesNameGetsNoOtherResourcesLabels(String hash) {
+    Labels bare = Labels.of("job", "shop");
+    Labels night = bare.with("otel_resource", hash).with("tariff", "night");
+    store.add(bare.with("__name__", "m"), 0, 10);
+    store.add(bare.with("__name__", "target_info"), 0, 1);
+    store.add(night.with("__name__", "m"), 1, 1);
+    store.add(night.with("__name__", "target_info"), 1, 1);
+    assertThat(describe(run(store, "sum by (tariff) (info(m))", true)))
+        .containsExactlyInAnyOrder("{tariff=\"night\"}=1.0", "{}=10.0");
+    assertThat(describe(run(store, "sum by (tariff) (info(m, {tariff='night'}))", true)))
+        .containsExactly("{tariff=\"night\"}=1.0");
+  }
+
   /** A look at each pair would take minutes. */
   @Test
   @Timeout(60)

@@ -26,14 +26,20 @@ import java.util.stream.Stream;
  *
  * @param service its {@code job} and {@code instance}
  * @param onSeries the other labels of its series
- * @param onInfo the other labels of its {@code target_info}, or none if it gets no such series
+ * @param onInfo the other labels of its {@code target_info}
+ * @param hasInfo whether it gets that series
  * @param isOneProcess whether it says enough that no other process has the same
  * @param repeats which of its deltas may have the time of another
  */
 record OtlpResource(
-    LabelSet service, LabelSet onSeries, LabelSet onInfo, boolean isOneProcess, Repeats repeats) {
+    LabelSet service,
+    LabelSet onSeries,
+    LabelSet onInfo,
+    boolean hasInfo,
+    boolean isOneProcess,
+    Repeats repeats) {
   static final OtlpResource NONE =
-      new OtlpResource(LabelSet.NONE, LabelSet.NONE, LabelSet.NONE, false, Repeats.NONE);
+      new OtlpResource(LabelSet.NONE, LabelSet.NONE, LabelSet.NONE, false, false, Repeats.NONE);
 
   private static final String HASH_LABEL = "otel_resource";
 
@@ -89,8 +95,9 @@ record OtlpResource(
         label -> isDescribing(label.name()) && !routing.test(new String(label.name(), UTF_8));
     LabelSet description = naming == OtlpNaming.EXACT ? all.only(describes) : LabelSet.NONE;
     if (description.size() == 0) {
-      return new OtlpResource(
-          service, all, service.size() == 0 ? LabelSet.NONE : all, isOneProcess, repeats);
+      // Without an instance it must be told from its service's other resources, however bare it is.
+      boolean hasInfo = service.size() > 0 && (all.size() > 0 || instance.isEmpty());
+      return new OtlpResource(service, all, all, hasInfo, isOneProcess, repeats);
     }
     Slice text = description.key();
     long hash = Partitioner.hash(text.array(), text.offset(), text.length());
@@ -98,7 +105,7 @@ record OtlpResource(
         LabelSet.of(HASH_LABEL, HexFormat.of().toHexDigits(hash))
             .over(all.only(describes.negate()));
     LabelSet shown = description.only(label -> !CommandLines.isKey(Slice.of(label.name())));
-    return new OtlpResource(service, onSeries, onSeries.over(shown), isOneProcess, repeats);
+    return new OtlpResource(service, onSeries, onSeries.over(shown), true, isOneProcess, repeats);
   }
 
   private static boolean isDescribing(byte[] name) {

@@ -164,7 +164,7 @@ final class OtlpSeries {
    * cause millions of samples.
    */
   void endResource() {
-    if (timeCount > 0 && resource.onInfo().size() > 0) {
+    if (timeCount > 0 && resource.hasInfo()) {
       addTargetInfos();
     }
     timeCount = 0;

@@ -68,6 +68,18 @@ class ExactNamesTest {
             new Point("http.sent", series, 1, 1L), new Point("target_info", info, 1, 1.0));
   }
 
+  /** Else its series would look like a sum over the other resources of its service. */
+  @ParameterizedTest
+  @EnumSource
+  void aResourceWithOnlyItsServicesNameHasTargetInfo(OtlpNaming naming) {
+    settings = Point.otlp(naming);
+    Map<String, String> job = Map.of("job", "shop");
+    assertThat(Point.all(parse(Map.of("service.name", "shop"), metric("g", GAUGE))))
+        .containsExactly(new Point("g", job, 1, 1L), new Point("target_info", job, 1, 1.0));
+    Map<String, String> instance = Map.of("service.name", "shop", "service.instance.id", "i1");
+    assertThat(Point.all(parse(instance, metric("g", GAUGE)))).hasSize(1);
+  }
+
   @Test
   void aPartitionLabelStaysOnEverySeries() {
     parser = new WriteParser(new Partitioner(4, List.of("process.pid")));

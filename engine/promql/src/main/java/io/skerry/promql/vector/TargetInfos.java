@@ -43,11 +43,14 @@ final class TargetInfos {
       info.labels().without(Labels.METRIC_NAME).forEach((name, value) -> count(own, name, value));
     }
 
-    /** Whether the series has all of its labels, and those say more than the target's name. */
+    /** Whether the series has all of its labels, and those are not just a scraped target's name. */
     boolean isRepeated() {
       return lacking == 0
-          && shared
-              > NAMING_LABELS.stream().filter(name -> !info.labels().get(name).isEmpty()).count();
+          && (info.labels().get("instance").isEmpty()
+              || shared
+                  > NAMING_LABELS.stream()
+                      .filter(name -> !info.labels().get(name).isEmpty())
+                      .count());
     }
 
     boolean mayStandBeside(@Nullable Fit best) {
