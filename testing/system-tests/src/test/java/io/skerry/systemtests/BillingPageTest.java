@@ -131,8 +131,42 @@ class BillingPageTest {
               plain -> assertThat(plain).contains("48151").doesNotContain("revision"),
               revised -> assertThat(revised).contains("48140", "\"revision\":1"));
       checkGaps();
+      checkChangesOfSite(cluster, start + commands);
       checkOtherTariffs(start + commands.replace(">= 17 < 20", ">= 2 < 5"));
     }
+  }
+
+  /** Each meter is named after its sites and readings on four days of January. */
+  private void checkChangesOfSite(LocalCluster cluster, String commands) throws Exception {
+    Map<String, Double> bills =
+        Map.of(
+            "a1a5b5b7", 6.0,
+            "a1b2b3b4", 3.0,
+            "a1a5b2b7", Double.NaN,
+            "a1b4a2b7", Double.NaN,
+            "a1b4a2a7", Double.NaN,
+            "a1b4c2d7", Double.NaN);
+    for (String meter : bills.keySet()) {
+      for (int day = 0; day < 4; day++) {
+        long seconds = NEW_YEAR.plusDays(1 + day).atStartOfDay(BERLIN).toEpochSecond();
+        String line =
+            "moving,meter=%s,site=%c kwh=%c %d000000000"
+                .formatted(meter, meter.charAt(2 * day), meter.charAt(2 * day + 1), seconds);
+        assertThat(cluster.write(line).statusCode()).isEqualTo(204);
+      }
+    }
+    String recipe =
+        commands.substring(commands.indexOf("reading()"), commands.indexOf("-o by-meter.csv"));
+    Programs.run(
+        "bash",
+        "-c",
+        commands.substring(0, commands.indexOf("used()"))
+            + recipe.replace("meter_kwh", "moving_kwh")
+            + "-o moving.csv");
+    Map<String, Double> found = new TreeMap<>();
+    table("moving.csv")
+        .forEach(row -> found.put(row.get("meter"), Double.valueOf(row.get("value"))));
+    assertThat(found).isEqualTo(bills);
   }
 
   private void checkGaps() throws IOException {
