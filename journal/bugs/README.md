@@ -11,7 +11,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [The log blamed a broken export on its client](broken_export_is_blamed_on_client.md)
 - [Millions of buffered resends of one series gave its query 422](buffered_resends_fail_query.md)
 - [The recipe by meter billed a register's fall](by_meter_bills_a_fall.md)
-- [Open: the recipe by meter misses a fall between two sites](by_meter_misses_fall_between_sites.md)
+- [The recipe by meter missed a fall between two sites](by_meter_misses_fall_between_sites.md)
 - [`step()` was no month inside a subquery, or beside `@`](calendar_step_is_no_month_in_subquery.md)
 - [Changing sets of fields ran a flush out of heap](changing_field_sets_kill_flush.md)
 - [A controller that was cut from the storage nodes never gave way](controller_cut_from_storage_never_yields.md)
@@ -61,6 +61,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [An import dropped one of two values in a long line](import_drops_second_value_of_long_line.md)
 - [Imported rollups left a cached panel stale](imported_rollups_leave_cache_stale.md)
 - [`info` gave a series another resource's labels](info_gives_other_resources_labels.md)
+- [`info` gave a bare resource another's labels](info_of_bare_resource_is_anothers.md)
 - [`info` with a matcher gave a series another resource's labels](info_matcher_gives_other_resources_labels.md)
 - [A join listed a series twice](join_lists_series_twice.md)
 - [A restore from a copied store ignored later deletes](keep_deletes_ignored_for_copied_store.md)
@@ -104,7 +105,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [One db's deletes used up the room of all](one_dbs_deletes_refuse_all_others.md)
 - [Open: one death topples nodes with very many regions](one_death_topples_nodes_with_many_regions.md)
 - [One series in many forms ended a gateway](one_series_in_many_forms_kills_gateway.md)
-- [Open: OTLP batches end a small storage node](otlp_batches_exhaust_small_heap.md)
+- [Large requests ended a small storage node](otlp_batches_exhaust_small_heap.md)
 - [A resource had one series in JSON and another in protobuf](otlp_encoding_changes_series.md)
 - [OTLP's JSON stored `-0` as `0`](otlp_json_loses_negative_zero.md)
 - [One OTLP request of many scopes held other senders' writes](otlp_scopes_freeze_other_writes.md)

@@ -80,6 +80,9 @@ public final class DeltaRowsWriter {
     }
     heads.reset();
     values.reset();
+    // They would keep the last part's whole frame alive.
+    old.reset(Slice.EMPTY.array(), 0);
+    value.reset(Slice.EMPTY.array(), 0);
     lastSchema = -1;
     lastKey = 0;
     lastNanos = 0;

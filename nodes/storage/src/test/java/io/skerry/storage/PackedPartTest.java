@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A part whose packed keys spell out to many pages. */
+/** A part whose keys, packed or not, spell out to many pages. */
 class PackedPartTest {
   private static final int DEVICES = 4000;
   private static final String PADDING = "x".repeat(1000);
@@ -23,9 +23,12 @@ class PackedPartTest {
           1,
           StorageSettings.tiny().withWriteBufferBytes(4 << 20).withFlushAge(Duration.ofHours(1)));
   private final Set<String> written = new TreeSet<>();
+  private boolean packs = true;
 
-  @Test
-  void itsKeysAreLoggedInManyTurnsSoThatHeartbeatsPass() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itsKeysAreLoggedInManyTurnsSoThatHeartbeatsPassAndNoneHoldsThemAll(boolean packed) {
+    packs = packed;
     send(1, DEVICES);
     // The bytes on their way to the log after the last event, their largest rise, and all rises.
     long[] bytes = new long[3];
@@ -55,11 +58,13 @@ class PackedPartTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
   void aFlushOrAMoveBetweenItsStepsLosesNothing(int seed) {
+    packs = seed < 6;
     send(1, DEVICES);
     send(2, 3);
-    rig.await("the first keys", () -> rig.memory("s1").inFlightBytes() > 2000L * (1 + seed / 2));
+    rig.await(
+        "the first keys", () -> rig.memory("s1").inFlightBytes() > 2000L * (1 + seed % 6 / 2));
     if (seed % 2 == 0) {
       rig.askToFlush(0);
     } else {
@@ -82,7 +87,9 @@ class PackedPartTest {
     rig.host("g1")
         .post(
             () -> {
-              rig.sender.packKeys();
+              if (packs) {
+                rig.sender.packKeys();
+              }
               rig.sender.write(0, batch.build());
             });
   }

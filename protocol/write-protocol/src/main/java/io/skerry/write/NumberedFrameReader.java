@@ -34,12 +34,14 @@ public final class NumberedFrameReader {
 
   private static final int VALUES_BYTES = 6;
   private static final int IS_PACKED = 7;
-  private static final int PART_INTS = 8;
+  private static final int TEXT_BYTES = 8;
+  private static final int PART_INTS = 9;
 
   private final ForeignRows rows;
   private final Map<Integer, Refusal> refusals = new HashMap<>();
   private int[] heads = new int[16 * PART_INTS];
   private long cut;
+  private boolean usesTables;
   private final ByteReader in = new ByteReader(Slice.EMPTY);
   private Slice requests = Slice.EMPTY;
   private int[] regions = new int[16];
@@ -47,6 +49,7 @@ public final class NumberedFrameReader {
   private int[] firstRows = new int[17];
   private int[] bytes = new int[16];
   private int parts;
+  private int mostTextBytes;
 
   public NumberedFrameReader(Digests hasher) {
     rows = new ForeignRows(hasher);
@@ -65,6 +68,7 @@ public final class NumberedFrameReader {
   private boolean read(WriteMessage.Frame frame, boolean unpacks) {
     clear();
     cut = frame.cut();
+    usesTables = frame.usesTables();
     for (reset(frame.parts()); in.hasRemaining(); ) {
       if (!readPart(unpacks)) {
         return false;
@@ -90,12 +94,18 @@ public final class NumberedFrameReader {
     reset(Slice.EMPTY);
     requests = Slice.EMPTY;
     parts = 0;
+    mostTextBytes = 0;
     rows.clear();
     refusals.clear();
   }
 
   public int parts() {
     return parts;
+  }
+
+  /** See {@link WriteMessage.Frame#usesTables}. */
+  public boolean usesTables() {
+    return usesTables;
   }
 
   public int region(int part) {
@@ -167,6 +177,16 @@ public final class NumberedFrameReader {
     return heads[part * PART_INTS + IS_PACKED] != 0;
   }
 
+  /** The size of the texts that it spells out, unless it {@link #isPacked}. */
+  public int textBytes(int part) {
+    return heads[part * PART_INTS + TEXT_BYTES];
+  }
+
+  /** The most {@link #textBytes} of any part. */
+  public int mostTextBytes() {
+    return mostTextBytes;
+  }
+
   /** See {@link ForeignRows#define}. The text counts from the part's first. */
   public void define(int part, int text, Numbering own, ByteWriter definitions) {
     rows.define(firstText(part) + text, own, definitions);
@@ -221,6 +241,8 @@ public final class NumberedFrameReader {
         textBytes == 1
             && new Slice(in.array(), in.position(), 1).equals(NumberedFrameWriter.PACKED);
     heads[at + IS_PACKED] = packed ? 1 : 0;
+    heads[at + TEXT_BYTES] = textBytes;
+    mostTextBytes = Math.max(mostTextBytes, textBytes);
     if (packed && !unpacks) {
       return false;
     } else if (packed) {

@@ -4,6 +4,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Role;
 import io.skerry.cli.options.ByteSize;
 import io.skerry.cli.options.TimeSpan;
+import io.skerry.ingest.request.Limits;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.security.Tokens;
 import io.skerry.storage.StorageNode;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Option;
 /** A storage node's settings. */
 public final class StorageOptions implements RoleOptions {
   private static final int SCANS_MAX = 12;
+  private static final long SMALL_SPARE_BYTES = 192L << 20;
   private static final StorageSettings DEFAULTS = StorageSettings.defaults();
   private static final ByteSize MIN_WRITE_BUFFER = new ByteSize(1 << 20);
 
@@ -104,8 +106,16 @@ public final class StorageOptions implements RoleOptions {
   @Override
   public long heapBytes(boolean small) {
     return MemoryBudget.heapFor(writeBuffer.bytes())
-        + ((small ? 192L : 1024L) << 20)
+        + (small ? SMALL_SPARE_BYTES + requestBytes() : 1L << 30)
         + givenBytes();
+  }
+
+  /**
+   * What a small buffer's heap lacks for the largest request, which is admitted whatever the
+   * buffer. On its way to the log and to a file it is held up to eight times.
+   */
+  private long requestBytes() {
+    return Math.max(0, 8L * Limits.ROWS_BYTES - writeBuffer.bytes() * 3 / 2);
   }
 
   @Override
@@ -157,6 +167,9 @@ public final class StorageOptions implements RoleOptions {
     }
     long spareBytes =
         Math.max(heapBytes - MemoryBudget.heapFor(writeBuffer.bytes()), heapBytes / 4);
+    if (requestBytes() > 0 && wholeHeapBytes <= heapBytes(true)) {
+      spareBytes = Math.min(spareBytes, SMALL_SPARE_BYTES);
+    }
     long scanBytes = scanMemory != null ? scanMemory.bytes() : spareBytes / 4;
     return DEFAULTS
         .withWriteBufferBytes(writeBuffer.bytes())

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.cli.options.ByteSize;
+import io.skerry.ingest.request.Limits;
 import io.skerry.storage.services.StorageSettings;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,19 @@ class StorageOptionsTest {
     assertThatThrownBy(() -> options.settings(2L << 30))
         .hasMessageContaining("--scan-memory 2GiB")
         .hasMessageContaining("a larger --heap");
+  }
+
+  @Test
+  void aSmallHeapHasRoomForTheLargestRequestAndItsCachesLeaveThat() {
+    options.writeBuffer = new ByteSize(1 << 20);
+    long heapBytes = options.heapBytes(true);
+    StorageSettings settings = options.settings(heapBytes);
+    long shared =
+        settings.lsm().memoryCacheBytes()
+            + settings.lsm().mergeHeapBytes()
+            + settings.reads().memoryBytes()
+            + settings.reads().resultCacheBytes();
+    assertThat(heapBytes - shared).isGreaterThan(8L * Limits.ROWS_BYTES);
   }
 
   @Test

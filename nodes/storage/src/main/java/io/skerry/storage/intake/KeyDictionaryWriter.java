@@ -4,6 +4,7 @@ import io.skerry.base.Invariant;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.format.Feature;
 import io.skerry.lsm.SeriesTable;
 import io.skerry.rows.HashedRows;
 import io.skerry.rows.Keys;
@@ -319,9 +320,16 @@ final class KeyDictionaryWriter {
         numbers.slice(0, Integer.BYTES * request.texts()));
   }
 
-  /** Whether all of a part's texts must pass {@link #defineAhead} before its {@link #write}. */
+  /**
+   * Whether all of a part's texts must pass {@link #defineAhead} before its {@link #write}. In its
+   * own entry they would be copied whole many times, and no budget is charged for those copies.
+   */
   boolean mustDefineAhead(NumberedFrameReader parts, int part) {
-    return parts.isPacked(part) && parts.bytes(part) > memory.definitionsPerRegionBytes();
+    return parts.isPacked(part)
+        ? parts.bytes(part) > memory.definitionsPerRegionBytes()
+        : parts.textBytes(part) > memory.definitionsPerEntryBytes()
+            && parts.usesTables()
+            && services.context().formats().has(Feature.PACKED_KEYS);
   }
 
   /**

@@ -45,7 +45,7 @@ public final class WriteService {
   private final Arrival arrival;
   private final Turns turns;
 
-  /** Whether a packed frame is in hand. Later messages keep their order behind it. */
+  /** Whether a packed or large frame is in hand. Later messages keep their order behind it. */
   private boolean unpacking;
 
   private final Deque<Runnable> waiting = new ArrayDeque<>();
@@ -145,7 +145,12 @@ public final class WriteService {
       drop(from, e);
       return;
     }
-    handOut(from, frame);
+    if (arrival.parts().mostTextBytes() > memory.definitionsPerEntryBytes()) {
+      unpacking = true;
+      turns.add(new Unpacked(from, frame));
+    } else {
+      handOut(from, frame);
+    }
   }
 
   private void drop(Address from, MalformedException cause) {
@@ -181,7 +186,8 @@ public final class WriteService {
   }
 
   /**
-   * A packed frame that has been read. Its keys are numbered in steps, and then it is handed out.
+   * A packed or large frame that has been read. Its keys are numbered in steps, and then it is
+   * handed out.
    */
   private final class Unpacked implements BooleanSupplier {
     private final Address from;

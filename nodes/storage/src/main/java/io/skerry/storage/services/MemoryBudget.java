@@ -316,6 +316,11 @@ public final class MemoryBudget {
     return Math.min(limit / 16, 64 << 20);
   }
 
+  /** A part with more text has it logged ahead, in pages. Any heap has room for copies of 1 MiB. */
+  public long definitionsPerEntryBytes() {
+    return Math.max(definitionsPerRegionBytes(), 1 << 20);
+  }
+
   /** Whether commits may go unheard of for a while, which hides how much memory they will take. */
   public boolean mayHearLate() {
     return hasPlentyOfRoom() && inFlightBytes < Math.min(limit / 32, MAX_UNHEARD_BYTES);
