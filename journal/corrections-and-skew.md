@@ -45,7 +45,7 @@ The 18 cases with skew and no restart were not looked into. A correction above t
 | Give the join the last bucket's last point | On paper. It mends the one script, and `Skew` asks 24 witnesses |
 | Leave 132 raw samples of each copy before the end | On paper. Every export, delete and later rollup would have to know that they are not due |
 | Store the next samples as a bucket's single points | On paper. It needs no new format, but would hide a later correction and outlive a delete by replica |
-| **Note the times that must show, as `HIDES` notes those that must not** | Chosen: the columns `SHOWS` and `SHOWN_AS`, of format level 7 |
+| **Note the times that must show, as `HIDES` notes those that must not** | Built, as the columns `SHOWS` and `SHOWN_AS`. They [overrode a later correction](bugs/noted_value_overrides_correction.md), and format level 7 keeps the samples before the end instead |
 
 A note names a time, and the sample is read as it then stands. Only a value that `Skew` had borrowed from beside a restart is stored.
 Notes do not follow later writes. If the first replica's backlog fills a noted gap after the rollup, both samples show. That needs a write within an hour of the rolled-up times.

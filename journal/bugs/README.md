@@ -94,7 +94,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [Minutes and hours landed in 1970](minutes_and_hours_land_in_1970.md)
 - [Open: a hot region that has moved never catches up](moved_hot_region_never_catches_up.md)
 - [A predicate on a tag with no name deleted only revisions](nameless_predicate_deletes_only_revisions.md)
-- [Open: a bucket's note overrides a later correction](noted_value_overrides_correction.md)
+- [A bucket's note overrode a later correction](noted_value_overrides_correction.md)
 - [A start without the store made an old copy of the store pass for the node's own](old_copy_learns_of_last_start.md)
 - [A restore revives an erasure of which 0.8.0 kept no record](old_erasure_left_no_record.md)
 - [`limits --closed-through` succeeded at a gateway that ignored it](old_gateway_ignores_closing.md)

@@ -56,18 +56,16 @@ public record RollupMark(long resolutionMillis, Readers readers, Column column) 
     HIDES(8),
     /** Likewise, from format level 5, how much later a stale marker ends the pair's series. */
     ENDS(9),
-    /** Likewise, from format level 7, how much later the pair has a sample that must show. */
-    SHOWS(10),
     /**
-     * At the time of one of those: the bits of a value that its sample shows in place of its own,
-     * as one beside a counter's restart may.
+     * From format level 7, the pair's last samples as its replicas sent them, if a later sample
+     * would be hidden or have another value without them.
      */
-    SHOWN_AS(11),
+    NEIGHBOURS(10),
     /**
      * From format level 7, a 1 within each bucket that was made of {@linkplain
      * ScanGuard#onRarePolls rare polls}, and so may count some twice.
      */
-    DOUBTED(12);
+    DOUBTED(11);
 
     private static final Column[] BY_CODE = values();
     private final byte code;
@@ -82,7 +80,7 @@ public record RollupMark(long resolutionMillis, Readers readers, Column column) 
     }
 
     public boolean isOfLevel7() {
-      return this == SHOWS || this == SHOWN_AS || this == DOUBTED;
+      return this == NEIGHBOURS || this == DOUBTED;
     }
   }
 

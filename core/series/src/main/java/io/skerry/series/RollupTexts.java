@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class RollupTexts {
-  /** A bucket's note on a pair's sample, which lies so much later. Or the bits of its value. */
+  /** A bucket's note on a pair's sample, which lies so much later. Or a word of its neighbours. */
   public record Note(RollupMark mark, long laterNanos) {}
 
   private static final int BUCKET_WORDS = 11;
@@ -86,7 +86,7 @@ public final class RollupTexts {
               RollupMark.Readers.valueOf(words[2]),
               RollupMark.Column.valueOf(words[0]));
       long laterNanos = Long.parseLong(words[3]);
-      boolean isSound = laterNanos > 0 || mark.column() == RollupMark.Column.SHOWN_AS;
+      boolean isSound = laterNanos > 0 || mark.column() == RollupMark.Column.NEIGHBOURS;
       return mark.column().isOfBucket() || !isSound ? null : new Note(mark, laterNanos);
     } catch (IllegalArgumentException malformed) {
       return null;

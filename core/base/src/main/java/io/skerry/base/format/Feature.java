@@ -54,7 +54,7 @@ public enum Feature {
 
   // Level 7 is that of 0.10.0.
 
-  /** A bucket notes which of an HA pair's next samples must show, and if it has rare polls. */
+  /** A bucket keeps the samples by which an HA pair's next ones show, and notes rare polls. */
   SHOWN_SAMPLES_NOTED(7),
 
   /** OTLP's command lines get a digest under either naming, and the same in either encoding. */

@@ -34,7 +34,8 @@ class BucketTextsTest {
 
   @Test
   void aNoteThatThePreviousReleaseCannotReadWaitsForTheFinalize() {
-    assertThatThrownBy(() -> rowsOf("SHOWS 1000 OF_COUNTERS 5")).hasMessageContaining("finalize");
+    assertThatThrownBy(() -> rowsOf("NEIGHBOURS 1000 OF_COUNTERS 5"))
+        .hasMessageContaining("finalize");
   }
 
   @ParameterizedTest

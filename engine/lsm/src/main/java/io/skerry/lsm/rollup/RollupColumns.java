@@ -10,8 +10,6 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalDouble;
-import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Some of one series' new rollups, in the form in which files store them. */
@@ -32,26 +30,12 @@ final class RollupColumns {
   void addLater(long resolutionMillis, RollupMark.Column name, long endNanos, long[] laterNanos) {
     for (int at = 0; at < laterNanos.length; at++) {
       long nanos = endNanos - laterNanos.length + at;
-      add(columnsOf(resolutionMillis), name, nanos, Points.INTEGER, laterNanos[at] - nanos);
+      addNote(resolutionMillis, name, nanos, laterNanos[at] - nanos);
     }
   }
 
-  /** Adds the times of samples that must show, with any values that they take for their own. */
-  void addShown(long resolutionMillis, long endNanos, SortedMap<Long, OptionalDouble> shown) {
-    long[] times = shown.keySet().stream().mapToLong(Long::longValue).toArray();
-    addLater(resolutionMillis, RollupMark.Column.SHOWS, endNanos, times);
-    long nanos = endNanos - times.length;
-    for (OptionalDouble taken : shown.values()) {
-      if (taken.isPresent()) {
-        long bits = Double.doubleToRawLongBits(taken.getAsDouble());
-        add(columnsOf(resolutionMillis), RollupMark.Column.SHOWN_AS, nanos, Points.INTEGER, bits);
-      }
-      nanos++;
-    }
-  }
-
-  void addDoubt(long resolutionMillis, long nanos) {
-    add(columnsOf(resolutionMillis), RollupMark.Column.DOUBTED, nanos, Points.INTEGER, 1);
+  void addNote(long resolutionMillis, RollupMark.Column name, long nanos, long value) {
+    add(columnsOf(resolutionMillis), name, nanos, Points.INTEGER, value);
   }
 
   void add(long resolutionMillis, Bucket bucket) {

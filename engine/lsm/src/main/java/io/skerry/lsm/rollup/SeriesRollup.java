@@ -10,7 +10,6 @@ import io.skerry.series.retention.RollupRange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.OptionalDouble;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -93,12 +92,27 @@ final class SeriesRollup {
   private void finish() {
     open.close(openMillis, columns);
     series.doubtedBuckets(asked.between(range.minNanos(), endNanos - 1)).forEach(this::doubt);
-    doubted.values().forEach(nanos -> columns.addDoubt(resolutionAt(nanos), nanos));
-    if (series.dependsOnUse()) {
-      long knownThrough = shownNext.size() < NEIGHBOURS_MAX ? asked.maxNanos() : shownNext.last();
-      keepDifferences(
-          series.firstShownAlone(asked.between(endNanos, knownThrough), NEIGHBOURS_MAX));
+    for (long nanos : doubted.values()) {
+      columns.addNote(resolutionAt(nanos), RollupMark.Column.DOUBTED, nanos, 1);
     }
+    if (!series.dependsOnUse()) {
+      return;
+    }
+    long knownThrough = shownNext.size() < NEIGHBOURS_MAX ? asked.maxNanos() : shownNext.last();
+    Selection next = asked.between(endNanos, knownThrough);
+    Points alone = series.firstShownAfter(new Points(), next, NEIGHBOURS_MAX);
+    if (notesShown && lacksAny(alone)) {
+      Points words = series.neighboursBefore(next, range.minNanos());
+      for (int at = 0; at < words.size(); at++) {
+        long nanos = words.timestamps()[at];
+        columns.addNote(
+            resolutionAt(nanos), RollupMark.Column.NEIGHBOURS, nanos, words.values()[at]);
+      }
+      // Deletes and exports find twins by the other readers' notes.
+      alone =
+          asked.use().isOfCounters() ? series.firstShownAfter(words, next, NEIGHBOURS_MAX) : alone;
+    }
+    keepDifferences(alone);
   }
 
   /** Stores how the points after the end show otherwise for those before it. */
@@ -111,31 +125,20 @@ final class SeriesRollup {
     long[] ends =
         markersNext.build().filter(nanos -> Arrays.binarySearch(wouldShow, nanos) < 0).toArray();
     columns.addLater(resolution, RollupMark.Column.ENDS, endNanos, ends);
-
-    if (notesShown) {
-      columns.addShown(resolution, endNanos, missingFrom(alone));
-    }
   }
 
-  /** The times of the next samples that would not show as they do, and any borrowed values. */
-  private SortedMap<Long, OptionalDouble> missingFrom(Points alone) {
-    SortedMap<Long, OptionalDouble> missing = new TreeMap<>();
+  /** Whether any of the next samples would not show as it does. */
+  private boolean lacksAny(Points alone) {
     for (int at = 0; at < samplesNext.size(); at++) {
-      long nanos = samplesNext.timestamps()[at];
-      long bits = samplesNext.values()[at];
-      int found = Arrays.binarySearch(alone.timestamps(), 0, alone.size(), nanos);
-      if (found >= 0 ? alone.values()[found] != bits : ~found < NEIGHBOURS_MAX) {
-        Points own = series.sampleAt(nanos);
-        if (own.size() > 0) {
-          missing.put(
-              nanos,
-              own.values()[0] == bits
-                  ? OptionalDouble.empty()
-                  : OptionalDouble.of(samplesNext.number(at)));
-        }
+      int found =
+          Arrays.binarySearch(alone.timestamps(), 0, alone.size(), samplesNext.timestamps()[at]);
+      if (found >= 0
+          ? alone.values()[found] != samplesNext.values()[at]
+          : ~found < NEIGHBOURS_MAX) {
+        return true;
       }
     }
-    return missing;
+    return false;
   }
 
   private void addPart(Points points, List<Bucket> buckets) {

@@ -3,7 +3,6 @@ package io.skerry.lsm.scan;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.migration.OldReplicaTags;
 import io.skerry.rows.ReplicaMarks;
-import io.skerry.series.Points;
 import io.skerry.series.RollupMark;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -81,43 +80,17 @@ final class CopyJoin {
         .doubtedNanos(wanted.minNanos(), wanted.maxNanos());
   }
 
-  /**
-   * What shows of some raw copies, and the samples that showed until those before them were rolled
-   * up. They are read as they now stand, so a later delete counts.
-   */
+  /** What shows of some raw copies, beside any neighbours that their buckets have kept. */
   Parts joinedAsNoted(Copies copies, NavigableMap<Slice, List<Stretch>> raw, Selection wanted) {
-    Points noted = new Points();
-    new StoredRollups(
-            copies.rollups(false), wanted.use(), Set.of(), each -> decoder.partsOf(each, false))
-        .shownLater()
-        .forEach(
-            (nanos, bits) -> {
-              Points sample =
-                  wanted.minNanos() <= nanos && nanos <= wanted.maxNanos()
-                      ? sampleAt(raw, nanos)
-                      : new Points();
-              if (sample.size() > 0 && bits.isPresent()) {
-                noted.add(nanos, Points.FLOAT, bits.getAsLong());
-              } else {
-                noted.addAll(sample);
-              }
-            });
-    return NotedParts.showing(joined(raw, wanted), noted);
+    Neighbours kept = neighbours(copies, wanted);
+    return kept.leftOutOf(joined(kept.beneath(raw), wanted));
   }
 
-  /** The sample of the first copy that has one at a time, unless a marker corrects it. */
-  Points sampleAt(NavigableMap<Slice, List<Stretch>> raw, long nanos) {
-    Points sample = new Points();
-    for (Map.Entry<Slice, List<Stretch>> copy : raw.entrySet()) {
-      if (alone(copy.getValue(), Selection.of().between(nanos, nanos), false).next(sample)) {
-        if (!sample.isStaleMarker(0)) {
-          return sample;
-        } else if (copy.getKey().length() == 0) {
-          break;
-        }
-      }
-    }
-    return new Points();
+  Neighbours neighbours(Copies copies, Selection wanted) {
+    return Neighbours.ofWords(
+        new StoredRollups(
+                copies.rollups(false), wanted.use(), Set.of(), each -> decoder.partsOf(each, false))
+            .wordsOfNeighbours());
   }
 
   /** Raw points, which a function gives for a range, and those columns of a series' rollups. */

@@ -1,19 +1,16 @@
 package io.skerry.lsm.scan;
 
 import io.skerry.series.Points;
-import java.util.function.BinaryOperator;
 
-/** A series' parts, with some more points that its buckets' notes call for. */
+/** A series' parts, with the stale markers that its buckets' notes call for. */
 final class NotedParts implements Parts {
   private final Parts parts;
   private final Points noted;
-  private final BinaryOperator<Points> union;
   private int next;
 
-  private NotedParts(Parts parts, Points noted, BinaryOperator<Points> union) {
+  private NotedParts(Parts parts, Points noted) {
     this.parts = parts;
     this.noted = noted;
-    this.union = union;
   }
 
   /** With stale markers at some ascending times, unless it has a point there. */
@@ -22,12 +19,7 @@ final class NotedParts implements Parts {
     for (long nanos : endNanos) {
       markers.add(nanos, Points.FLOAT, Points.STALE_BITS);
     }
-    return new NotedParts(parts, markers, Timelines::union);
-  }
-
-  /** With some samples, in place of any that it has at their times. */
-  static Parts showing(Parts parts, Points samples) {
-    return new NotedParts(parts, samples, (own, more) -> Timelines.union(more, own));
+    return new NotedParts(parts, markers);
   }
 
   @Override
@@ -42,7 +34,7 @@ final class NotedParts implements Parts {
       more.addFrom(noted, next++);
     }
     into.clear();
-    into.addAll(union.apply(part, more));
+    into.addAll(Timelines.union(part, more));
     return into.size() > 0;
   }
 

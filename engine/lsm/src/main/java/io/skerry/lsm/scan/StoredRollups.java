@@ -11,12 +11,9 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -100,23 +97,21 @@ final class StoredRollups {
     return times.build();
   }
 
-  /** The times that {@link Column#SHOWS} tells of, each with any {@link Column#SHOWN_AS}. */
-  NavigableMap<Long, OptionalLong> shownLater() {
-    NavigableMap<Long, OptionalLong> shown = new TreeMap<>();
+  /** All of {@link Column#NEIGHBOURS}, of any resolution. */
+  Points wordsOfNeighbours() {
+    Points words = new Points();
     for (RollupMark mark : columns.keySet()) {
-      if (mark.column() == Column.SHOWS) {
-        var ofValues = new RollupMark(mark.resolutionMillis(), mark.readers(), Column.SHOWN_AS);
-        PointWalk values = read(ofValues, Long.MIN_VALUE, Long.MAX_VALUE);
+      if (mark.column() == Column.NEIGHBOURS) {
+        Points more = new Points();
         for (PointWalk each = read(mark, Long.MIN_VALUE, Long.MAX_VALUE);
             each.hasPoint();
             each.advance()) {
-          shown.put(
-              each.nanos() + each.bits(),
-              values.seek(each.nanos()) ? OptionalLong.of(values.bits()) : OptionalLong.empty());
+          each.copyTo(more);
         }
+        words = Timelines.union(words, more);
       }
     }
-    return shown;
+    return words;
   }
 
   /** Those of the buckets that an inclusive range meets, and perhaps some on each side. */

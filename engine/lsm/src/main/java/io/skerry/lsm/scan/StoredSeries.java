@@ -28,6 +28,7 @@ public final class StoredSeries {
   private final Selection range;
   private final CopiesWalk walk;
   private final CopyJoin join;
+  private final long pairReachNanos;
   private final Column column = new Column(false);
   private @Nullable Copies copies;
   private boolean metRarePolls;
@@ -35,6 +36,7 @@ public final class StoredSeries {
   /** The sources come oldest first. */
   public StoredSeries(List<Source> sources, long minNanos, long maxNanos, long pairReachNanos) {
     this.sources = sources;
+    this.pairReachNanos = pairReachNanos;
     range = Selection.of().between(minNanos, maxNanos);
     List<Source> read = minNanos <= maxNanos ? sources : List.of();
     walk = new CopiesWalk(OpenScans.of(read, range, IN_PARTS), IN_PARTS);
@@ -99,7 +101,8 @@ public final class StoredSeries {
             .anyMatch(
                 mark ->
                     mark.readers() != RollupMark.Readers.ALL
-                        || mark.column() == RollupMark.Column.ENDS);
+                        || mark.column() == RollupMark.Column.ENDS
+                        || mark.column() == RollupMark.Column.NEIGHBOURS);
   }
 
   /** Sets the numbers of the sources that may hold something of it within a range. */
@@ -138,11 +141,14 @@ public final class StoredSeries {
         : OptionalLong.empty();
   }
 
-  /** The first few points in a range that a read would show, if it had nothing from before. */
-  public Points firstShownAlone(Selection asked, int count) {
+  /**
+   * The first few points in a range that a read would show, if it had nothing from before but these
+   * words of {@link Neighbours}.
+   */
+  public Points firstShownAfter(Points words, Selection asked, int count) {
     NavigableMap<Slice, List<Stretch>> later = copies().bySender();
     later.replaceAll((_, copy) -> Stretch.within(copy, asked.minNanos(), Long.MAX_VALUE));
-    Parts parts = join.joined(later, asked);
+    Parts parts = join.joined(Neighbours.ofWords(words).beneath(later), asked);
     Points shown = new Points();
     for (Points part = new Points(); shown.size() < count && parts.next(part); ) {
       shown.addAll(part);
@@ -150,9 +156,14 @@ public final class StoredSeries {
     return Timelines.only(shown, at -> at < count);
   }
 
-  /** See {@link CopyJoin#sampleAt}. */
-  public Points sampleAt(long nanos) {
-    return join.sampleAt(copies().bySender(), nanos);
+  /** The words of the {@link Neighbours} that bear on a range, from a time on. */
+  public Points neighboursBefore(Selection next, long minNanos) {
+    long endNanos = next.minNanos();
+    return Neighbours.of(
+            join.neighbours(copies(), next).beneath(copies().bySender()),
+            Math.max(minNanos, Timelines.before(endNanos, pairReachNanos)),
+            endNanos - 1)
+        .words(endNanos);
   }
 
   /** Gives what a read would show, part by part. It lasts until the next series. */

@@ -112,6 +112,52 @@ final class PairCountersTest {
     assertThat(at(query, 90 * 60)).isZero();
   }
 
+  /**
+   * b's clock is three scrapes behind, and a misses four around a restart. So b's first sample
+   * after the buckets shows with the peak, unless it is corrected to a value that is a peak itself.
+   */
+  @ParameterizedTest
+  @CsvSource({"11", "15", "0", "10005", "20000"})
+  void aCorrectionJustAfterTheBucketsCountsAsIfNothingWereRolledUp(double corrected)
+      throws IOException {
+    long end = START + 5 * HOUR;
+    var raw = new RolledUpRegion(16 << 20);
+    for (RolledUpRegion each : List.of(region, raw)) {
+      for (int n = -50; n < 50; n++) {
+        double value = n < 2 ? 10_000 + 10 * n : 10 * (n - 2) + 1;
+        if (n < 0 || n >= 4) {
+          each.write("kwh", "m", "a", end + (300L * n + 288) * SECOND, value);
+        }
+        each.write("kwh", "m", "b", end + (300L * (n - 3) + 290) * SECOND, value);
+      }
+      each.flush();
+    }
+    var fine = List.of(new RollupPeriods.Kept(HOUR / 6, Policy.FOREVER));
+    var hourly = List.of(new RollupPeriods.Kept(HOUR, Policy.FOREVER));
+    // The first ends a bucket earlier, and the last only makes the buckets coarser.
+    region.rollUp(policyOf(HOUR, fine), end + HOUR - HOUR / 6 + SECOND);
+    region.rollUp(policyOf(HOUR, fine), end + HOUR + SECOND);
+    region.rollUp(policyOf(HOUR, hourly), end + HOUR + SECOND);
+    assertThat(copies(Selection.Use.RESTORE).get("b").timestamps()[0])
+        .isEqualTo((end + 290 * SECOND) * RolledUpRegion.MILLI);
+    String query = "increase(kwh[30m])";
+    long at = end + HOUR / 2;
+    assertThat(region.query(query, at, at, SECOND)).isEqualTo(raw.query(query, at, at, SECOND));
+
+    for (RolledUpRegion each : List.of(region, raw)) {
+      each.write("kwh", "m", "", end + 290 * SECOND, corrected);
+      each.flush();
+    }
+
+    assertThat(region.query(query, at, at, SECOND)).isEqualTo(raw.query(query, at, at, SECOND));
+    region.deleteAsLeader("m", START + 1, end, true);
+    assertThat(copies(Selection.Use.RESTORE)).doesNotContainKey("NEIGHBOURS");
+  }
+
+  private static Policy policyOf(long rawMillis, List<RollupPeriods.Kept> kept) {
+    return Policy.KEEP_ALL.withPeriod(rawMillis, RollupPeriods.after(rawMillis, kept));
+  }
+
   /** The second rollup meets only buckets, and so has nothing but their notes to go by. */
   @ParameterizedTest
   @CsvSource({"10, false", "40, true"})
