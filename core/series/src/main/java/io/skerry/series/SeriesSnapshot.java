@@ -84,6 +84,11 @@ public interface SeriesSnapshot extends AutoCloseable {
     return false;
   }
 
+  /** No more series have a point from {@code sinceNanos} on. It reads no file. */
+  default long seriesAtMost(long sinceNanos) {
+    return Long.MAX_VALUE;
+  }
+
   /** A blocking job that brings into the caches what some scans will read from one file. */
   @FunctionalInterface
   interface Prefetch {

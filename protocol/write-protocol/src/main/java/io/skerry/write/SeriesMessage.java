@@ -23,12 +23,14 @@ public sealed interface SeriesMessage {
   Duration DEADLINE = PATIENCE.plusMillis(500);
 
   /**
-   * Asks how many of the series in some {@link SeriesHashes} are new. It changes nothing.
+   * Asks how many of the series in some {@link SeriesHashes} are new. It charges nothing.
    *
    * @param oldestMillis the time of the write's oldest row
+   * @param token empty from a gateway of 0.9.0
    */
   @Tag(1)
-  record Count(long id, Slice rows, Optional<Long> oldestMillis) implements SeriesMessage {}
+  record Count(long id, Slice rows, Optional<Long> oldestMillis, String token)
+      implements SeriesMessage {}
 
   /**
    * The answer to a {@link Count}.

@@ -105,7 +105,7 @@ public final class Limiter {
     double room = write.account.newSeries.room(loop.nowNanos());
     checks.count(
         rows,
-        write.account.replicas,
+        write.account,
         write.sender.host(),
         check -> onChecked(check, room, write, arrivedNanos));
   }

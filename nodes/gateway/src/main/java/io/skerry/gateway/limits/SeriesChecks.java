@@ -109,7 +109,7 @@ final class SeriesChecks {
       return withNewSeries;
     }
 
-    private void ask(KnownReplicas replicas) {
+    private void ask(Account account) {
       RouteTable routes = gateway.routes();
       long[][] names =
           Arrays.stream(rows.schemas()).map(SeriesHashes::ofNames).toArray(long[][]::new);
@@ -131,7 +131,7 @@ final class SeriesChecks {
           question = new Question(names.length);
           unanswered.put(leader, question);
         }
-        Slice key = replicas.countedAs(rows.key(row), nowNanos);
+        Slice key = account.replicas.countedAs(rows.key(row), nowNanos);
         long keyHash = Partitioner.hash(key.array(), key.offset(), key.length());
         question.hashes.add(
             row, region, routes.epoch(region), keyHash, schema, names[schema], spellings[schema]);
@@ -141,7 +141,8 @@ final class SeriesChecks {
       Optional<Long> oldest = Optional.of(Math.floorDiv(oldestNanos, 1_000_000));
       unanswered.forEach(
           (leader, asked) ->
-              channel.send(leader, new SeriesMessage.Count(id, asked.hashes.rows(), oldest)));
+              channel.send(
+                  leader, new SeriesMessage.Count(id, asked.hashes.rows(), oldest, account.token)));
     }
 
     private void onCounted(Address from, SeriesMessage.Counted counted) {
@@ -225,11 +226,11 @@ final class SeriesChecks {
         });
   }
 
-  void count(RoutedRows rows, KnownReplicas replicas, String host, Consumer<Check> onDone) {
+  void count(RoutedRows rows, Account account, String host, Consumer<Check> onDone) {
     Check check = new Check(rows, host, onDone);
     open.put(check.id, check);
     waitingBytes += check.bytes;
-    check.ask(replicas);
+    check.ask(account);
     check.finishIfAnswered();
   }
 

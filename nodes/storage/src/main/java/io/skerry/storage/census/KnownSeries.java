@@ -1,6 +1,5 @@
 package io.skerry.storage.census;
 
-import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.query.node.RegionSource;
@@ -12,7 +11,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +46,8 @@ final class KnownSeries {
     private final long firstAskedNanos;
     private @Nullable HashFilter hashes;
 
-    /** Until then, if it can be had: its series' labels and names, apart, and what was learned. */
-    private @Nullable HashFilter outline;
+    /** Until then, if it can be had. */
+    private @Nullable Outline outline;
 
     private boolean awaited = true;
     private Loop.Timer timer = loop.after(SeriesMessage.PATIENCE, this::stopWaiting);
@@ -90,12 +88,12 @@ final class KnownSeries {
       return hashes;
     }
 
-    @Nullable HashFilter outline() {
+    @Nullable Outline outline() {
       return outline;
     }
 
     private @Nullable HashFilter filter() {
-      return hashes != null ? hashes : outline;
+      return hashes != null || outline == null ? hashes : outline.hashes;
     }
 
     /** Whether it is being read, and has not been for long. */
@@ -187,15 +185,15 @@ final class KnownSeries {
           region,
           /* slow= */ false,
           () -> {},
-          snapshot -> outlineOf(snapshot, sinceNanos),
-          found -> found.flatMap(each -> each).ifPresent(this::takeOutline));
+          snapshot -> Outline.of(snapshot, sinceNanos, tableCapacity),
+          found -> found.ifPresent(this::takeOutline));
     }
 
-    private void takeOutline(HashFilter found) {
+    private void takeOutline(Outline found) {
       Table now = tables.get(region);
       if (now != null && now.epoch == epoch && now.filter() == null) {
         now.outline = found;
-        take(found.size());
+        take(found.hashes.size());
       }
     }
 
@@ -251,7 +249,7 @@ final class KnownSeries {
     private void takeIn(HashFilter added) {
       HashFilter own = hashes;
       if (own == null) {
-        room += outline == null ? 0 : outline.size();
+        room += outline == null ? 0 : outline.hashes.size();
         outline = null;
         hashes = added;
         take(added.size());
@@ -323,7 +321,7 @@ final class KnownSeries {
     } else {
       return table;
     }
-    HashFilter outline = table != null && table.epoch == next.epoch ? table.outline : null;
+    Outline outline = table != null && table.epoch == next.epoch ? table.outline : null;
     if (table != null) {
       table.drop();
     }
@@ -354,21 +352,6 @@ final class KnownSeries {
     room += hashes.size();
     hashes.halve();
     room -= hashes.size();
-  }
-
-  /** Runs off the loop. */
-  private Optional<HashFilter> outlineOf(SeriesSnapshot snapshot, long sinceNanos) {
-    HashFilter hashes = new HashFilter();
-    Consumer<Slice> add =
-        text -> {
-          hashes.add(Partitioner.hash(text.array(), text.offset(), text.length()));
-          if (hashes.size() > tableCapacity) {
-            hashes.halve();
-          }
-        };
-    return snapshot.outline(sinceNanos, key -> add.accept(ReplicaMarks.seriesOf(key)), add)
-        ? Optional.of(hashes)
-        : Optional.empty();
   }
 
   /** Runs off the loop. */

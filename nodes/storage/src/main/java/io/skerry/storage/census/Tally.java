@@ -119,10 +119,14 @@ final class Tally {
     for (int field = 0; table.isExpected() && field < rows.fields(); field++, work++) {
       pending.add(rows.series(field));
     }
-    HashFilter outline = table.isExpected() ? null : table.outline();
+    Outline outline = table.isExpected() ? null : table.outline();
     for (int field = 0; outline != null && field < rows.fields(); field++, work++) {
-      if ((outline.isNew(rows.key()) || outline.isNew(rows.name(field)))
-          && outline.isNew(rows.series(field))) {
+      if (!outline.hashes.isNew(rows.series(field))) {
+        continue;
+      }
+      if (outline.passes(count.token(), rows, field)) {
+        table.add(rows.series(field));
+      } else {
         unsure = true;
         addNew(field);
       }

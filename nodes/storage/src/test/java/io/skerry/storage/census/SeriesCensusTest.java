@@ -186,21 +186,21 @@ class SeriesCensusTest {
     assertThat(counted.newSeries()).isCloseTo(1_200_000, withinPercentage(1));
 
     var learn = new SeriesMessage.Learn(wide.rows(), 2, counted.newFields());
-    var other = new SeriesMessage.Count(3, rows(1, REGIONS, 1), Optional.empty());
+    var other = new SeriesMessage.Count(3, rows(1, REGIONS, 1), Optional.empty(), "");
     gateway.post(() -> channel.send(storage.info().address(), learn));
     send(other);
     assertThat(answers.getFirst()).isInstanceOf(SeriesMessage.Counted.class);
     assertThat(answers.getLast()).isEqualTo(new SeriesMessage.Learned(2, 1_200_000));
     answers.clear();
 
-    var again = new SeriesMessage.Count(4, wide.rows(), Optional.empty());
+    var again = new SeriesMessage.Count(4, wide.rows(), Optional.empty(), "");
     gateway.post(() -> channel.send(storage.info().address(), again));
     send(other);
     assertThat(answers).extracting("id", "newSeries").containsExactly(tuple(3L, 0), tuple(4L, 0));
   }
 
   private SeriesMessage.Counted counted(Slice rows, int newFields) {
-    send(new SeriesMessage.Count(1, rows, Optional.empty()));
+    send(new SeriesMessage.Count(1, rows, Optional.empty(), ""));
     var counted = (SeriesMessage.Counted) answers.removeLast();
     assertThat(counted.unsure()).isFalse();
     assertThat(BitSet.valueOf(counted.newFields()).cardinality()).isEqualTo(newFields);
@@ -254,12 +254,12 @@ class SeriesCensusTest {
     readableSinceNanos = (now - Duration.ofDays(3).toMillis()) * 1_000_000;
     send(
         new SeriesMessage.Count(
-            1, rows(2, 8, 1), Optional.of(now - Duration.ofDays(30).toMillis())));
+            1, rows(2, 8, 1), Optional.of(now - Duration.ofDays(30).toMillis()), ""));
     var old = (SeriesMessage.Counted) answers.removeLast();
     assertThat(List.of(old.newSeries(), old.uncheckedRows())).containsExactly(16, 8);
     assertThat(old.unsure()).as("so a gateway neither charges nor drops them").isTrue();
 
-    send(new SeriesMessage.Count(2, rows(3, 8, 1), Optional.of(now)));
+    send(new SeriesMessage.Count(2, rows(3, 8, 1), Optional.of(now), ""));
     var live = (SeriesMessage.Counted) answers.removeLast();
     assertThat(live.newSeries()).isEqualTo(16);
     assertThat(live.unsure()).isFalse();
@@ -273,7 +273,7 @@ class SeriesCensusTest {
     readTime = Duration.ofSeconds(5);
     Optional<Long> oldest = Optional.of(storageLoop.wallMillis() - Duration.ofDays(3).toMillis());
     for (int attempt = 0; attempt < 3; attempt++) {
-      send(new SeriesMessage.Count(attempt, rows(2, 1, 1), oldest));
+      send(new SeriesMessage.Count(attempt, rows(2, 1, 1), oldest, ""));
       world.runFor(Duration.ofMinutes(2));
     }
     assertThat(answers)
@@ -286,7 +286,7 @@ class SeriesCensusTest {
     start(1 << 20);
     readable = false;
     for (int tenth = 0; tenth < 200; tenth++) {
-      var count = new SeriesMessage.Count(tenth, rows(1, 1, 1), Optional.empty());
+      var count = new SeriesMessage.Count(tenth, rows(1, 1, 1), Optional.empty(), "");
       gateway.post(() -> channel.send(storage.info().address(), count));
       world.runFor(Duration.ofMillis(100));
     }
@@ -306,7 +306,7 @@ class SeriesCensusTest {
     count(rows(1, 4, 1));
     readTime = Duration.ofSeconds(40);
     Optional<Long> oldest = Optional.of(storageLoop.wallMillis() - Duration.ofDays(3).toMillis());
-    var backlog = new SeriesMessage.Count(2, rows(2, 4, 1), oldest);
+    var backlog = new SeriesMessage.Count(2, rows(2, 4, 1), oldest, "");
     send(backlog);
     world.runFor(Duration.ofSeconds(70));
     send(backlog);
@@ -322,7 +322,7 @@ class SeriesCensusTest {
     send(new SeriesMessage.Learn(known, 0, new long[0]));
     readTime = Duration.ofSeconds(10);
     Optional<Long> oldest = Optional.of(storageLoop.wallMillis() - Duration.ofDays(3).toMillis());
-    var backlog = new SeriesMessage.Count(2, rows(2, REGIONS - 1, 1), oldest);
+    var backlog = new SeriesMessage.Count(2, rows(2, REGIONS - 1, 1), oldest, "");
     send(backlog);
     world.runFor(SeriesMessage.PATIENCE);
 
@@ -398,7 +398,7 @@ class SeriesCensusTest {
   }
 
   private SeriesMessage.Counted counted(Slice rows) {
-    send(new SeriesMessage.Count(1, rows, Optional.empty()));
+    send(new SeriesMessage.Count(1, rows, Optional.empty(), ""));
     var counted = (SeriesMessage.Counted) answers.removeLast();
     assertThat(counted.uncheckedRows()).isZero();
     assertThat(BitSet.valueOf(counted.newFields()).cardinality()).isEqualTo(counted.newSeries());

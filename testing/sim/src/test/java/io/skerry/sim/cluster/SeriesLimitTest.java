@@ -335,6 +335,48 @@ final class SeriesLimitTest {
     start(18);
     assertThat(write(TOKEN, 0, 2000)).isEqualTo("Stored");
     call(new AdminRequest.FlushAll());
+    moveAllWithoutFiles(hang);
+    limit(150);
+    assertThat(repeated(0, 2000)).isEqualTo("Stored");
+    assertThat(write(TOKEN, 0, 2100)).isEqualTo("Stored");
+    assertThat(write(TOKEN, 2100, 2200)).isEqualTo("Refused");
+    assertThat(write(TOKEN, 0, 2100)).isEqualTo("Stored");
+  }
+
+  /** Every region has the leak's name and labels, but its files have no room for those series. */
+  @Test
+  void aLeaderThatCannotReadItsRecentFilesPassesNoMoreSeriesThanItHas() {
+    start(19);
+    assertThat(write(TOKEN, 0, 1000)).isEqualTo("Stored");
+    for (String name : List.of("one", "two")) {
+      assertThat(named("first", name, 40)).isEqualTo("Stored");
+    }
+    call(new AdminRequest.FlushAll());
+    assertThat(named(TOKEN, "buffered", 1000)).isEqualTo("Stored");
+    moveAllWithoutFiles(false);
+    limit(1200);
+    call(AdminRequest.Configure.of(Limit.NEW_SERIES_PER_HOUR.of("other"), 0L));
+    assertThat(repeated(0, 1000)).isEqualTo("Stored");
+    assertThat(named(TOKEN, "buffered", 1000)).isEqualTo("Stored");
+    assertThat(named("other", "one", 40)).isEqualTo("Stored");
+
+    assertThat(named(TOKEN, "one", 1000)).isEqualTo("Stored");
+    assertThat(named(TOKEN, "one", 1000)).isEqualTo("Stored");
+    assertThat(named(TOKEN, "two", 1000)).isEqualTo("Refused");
+    assertThat(write(TOKEN, 0, 1000)).isEqualTo("Stored");
+    assertThat(named("other", "two", 40)).isEqualTo("Stored");
+  }
+
+  private String named(String token, String name, int series) {
+    BatchBuilder batch = new BatchBuilder();
+    long nanos = loops.get(world.hosts(Role.GATEWAY).getFirst().id()).wallMillis() * 1_000_000;
+    for (int id = 0; id < series; id++) {
+      batch.point(name, Map.of("id", "m" + id, "replica", ""), nanos, 1.5);
+    }
+    return ending(send(0, token, batch));
+  }
+
+  private void moveAllWithoutFiles(boolean hang) {
     if (hang) {
       world.store().delayGets(ObjectKeys::isData, Duration.ofHours(1));
     } else {
@@ -345,11 +387,6 @@ final class SeriesLimitTest {
         call(new AdminRequest.Move(region, host.id()));
       }
     }
-    limit(150);
-    assertThat(repeated(0, 2000)).isEqualTo("Stored");
-    assertThat(write(TOKEN, 0, 2100)).isEqualTo("Stored");
-    assertThat(write(TOKEN, 2100, 2200)).isEqualTo("Refused");
-    assertThat(write(TOKEN, 0, 2100)).isEqualTo("Stored");
   }
 
   @Test
