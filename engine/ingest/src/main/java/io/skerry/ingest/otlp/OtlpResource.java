@@ -87,7 +87,9 @@ record OtlpResource(
             || attributes.has(FUNCTION_INSTANCE)
             || (attributes.has(PID) && PLACES.stream().anyMatch(attributes::has));
     Repeats repeats =
-        Repeats.ANY;
+        attributes.has(SDK, MICROMETER)
+            ? Repeats.ANY
+            : attributes.has(SDK) ? Repeats.INSTANTS : Repeats.NONE;
     LabelSet all = attributes.labels();
     Predicate<Label> describes =
         label -> isDescribing(label.name()) && !routing.test(new String(label.name(), UTF_8));

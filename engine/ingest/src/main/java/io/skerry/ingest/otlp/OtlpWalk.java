@@ -94,7 +94,6 @@ final class OtlpWalk {
 
   private OtlpResource resource = OtlpResource.NONE;
   private long resourceHash;
-  private LabelSet scopeLabels = LabelSet.NONE;
   private String warning = "";
 
   /** A metric whose translated name a plainer one gets too. */
@@ -186,7 +185,6 @@ final class OtlpWalk {
             .over(LabelSet.of("otel_scope_schema_url", checkedString(schemaUrl)))
             .over(scopeAttributes.labels());
     series.beginScope(labels);
-    scopeLabels = labels;
     namesakes.beginScope(31 * resourceHash + labels.hash());
   }
 
@@ -217,11 +215,6 @@ final class OtlpWalk {
       rows.beginMetric(kind == Kind.DELTA);
       NamedMetric named = namesOf(new SentMetric(name, unit, kind, type));
       metric = named.names;
-      if (naming == OtlpNaming.PROMETHEUS) {
-        String sent = OtlpAttributes.string(name);
-        boolean plain = OtlpNames.isPlainMetric(sent, OtlpAttributes.string(unit));
-        series.beginScope(LabelSet.of("otel_spelling", plain ? "" : sent).over(scopeLabels));
-      }
       series.beginMetric(
           naming == OtlpNaming.PROMETHEUS ? named.claim : null,
           kind == Kind.DELTA && settings.has(Feature.LAST_DELTAS_KEPT)
