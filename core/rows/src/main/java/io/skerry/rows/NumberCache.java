@@ -207,30 +207,27 @@ public final class NumberCache {
 
   /**
    * Gives each search its entry and home. Most end within three slots, at their text or at a free
-   * one, and those are read with no branch. The others then fetch their next slots together.
+   * one. The top of the hash picks one of those with no branch, and only that is compared in full.
+   * The others then fetch their next slots together.
    */
   public void find(Searches searches) {
+    long[][] tables = searches.tables;
     int longer = 0;
-    for (int search = 0; search < searches.count; search++) {
+    for (int search = 0, count = searches.count; search < count; search++) {
       long low = searches.lows[search];
       long high = searches.highs[search];
-      long[] words = searches.tables[segmentOf(low)];
+      long[] words = tables[segmentOf(low)];
       int at = searches.firstSlots[search];
-      long entryA = words[at + ENTRY];
-      long topA = words[at + TOP];
-      long isA = same(words[at + CHECK], topA, entryA, low, high);
-      long entryB = words[at + SLOT_WORDS + ENTRY];
-      long topB = words[at + SLOT_WORDS + TOP];
-      long isB = same(words[at + SLOT_WORDS + CHECK], topB, entryB, low, high);
-      long entryC = words[at + 2 * SLOT_WORDS + ENTRY];
-      long topC = words[at + 2 * SLOT_WORDS + TOP];
-      long isC = same(words[at + 2 * SLOT_WORDS + CHECK], topC, entryC, low, high);
-      // A text is in at most one slot of an array.
-      long entry = (entryA & isA) | (entryB & isB) | (entryC & isC);
-      searches.entries[search] = entry;
-      searches.homes[search] = (int) ((topA & isA) | (topB & isB) | (topC & isC));
+      int passesFirst = passes(words[at + TOP], high);
+      int passesSecond = passesFirst & passes(words[at + SLOT_WORDS + TOP], high);
+      at += SLOT_WORDS * (passesFirst + passesSecond);
+      long entry = words[at + ENTRY];
+      long top = words[at + TOP];
+      long isSame = same(words[at + CHECK], top, entry, low, high);
+      searches.entries[search] = entry & isSame;
+      searches.homes[search] = (int) (top & isSame);
       searches.longer[longer] = search;
-      longer += isZero(entry) & ~(isZero(entryA) | isZero(entryB) | isZero(entryC));
+      longer += ~isZero(entry) & (int) ~isSame & 1;
     }
     long sum = 0;
     for (int index = 0; index < longer; index++) {
@@ -245,8 +242,13 @@ public final class NumberCache {
     searches.forgetTables();
   }
 
+  /** One unless a slot looks free, or has the top of this hash. */
+  private static int passes(long top, long high) {
+    return (isZero(top) | isZero((top ^ high) >>> Integer.SIZE)) ^ 1;
+  }
+
   private static int isZero(long word) {
-    return Long.numberOfLeadingZeros(word) / Long.SIZE;
+    return Long.numberOfLeadingZeros(word) >>> 6;
   }
 
   private void findInAnySlot(Searches searches, int search) {
