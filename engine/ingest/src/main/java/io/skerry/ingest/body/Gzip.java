@@ -21,6 +21,7 @@ public final class Gzip {
   private static final int STEP_BYTES = 16 << 10;
 
   private final IntConsumer expect;
+  private final GzipMember sole = new GzipMember();
   private int memberCount;
 
   /** Tells {@code expect} how large the output is about to be. */
@@ -57,7 +58,7 @@ public final class Gzip {
     }
     expect.accept(size);
     byte[] array = out.reserve(size + Input.TAIL_BYTES);
-    out.setSize(GzipMember.decompress(body, array, size) ? size : 0);
+    out.setSize(sole.decompress(body, array, size) ? size : 0);
     return out.size() > 0;
   }
 

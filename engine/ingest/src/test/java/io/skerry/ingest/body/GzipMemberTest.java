@@ -18,7 +18,15 @@ class GzipMemberTest {
       gzip.write(text);
     }
     byte[] out = new byte[text.length];
-    assertThat(GzipMember.decompress(Slice.of(packed.toByteArray()), out, out.length)).isTrue();
+    byte[] sound = packed.toByteArray();
+    var decoder = new GzipMember();
+    // Its state outlives a body, whatever became of that.
+    for (int cut = sound.length - 1; cut > 0; cut--) {
+      byte[] damaged = sound.clone();
+      damaged[Math.max(cut, 10)] ^= 0x55;
+      assertThat(decoder.decompress(new Slice(damaged, 0, cut), out, out.length)).isFalse();
+      assertThat(decoder.decompress(Slice.of(sound), out, out.length)).isTrue();
+    }
     assertThat(out).isEqualTo(text);
   }
 }
