@@ -9,9 +9,6 @@ import java.math.BigInteger;
 final class LongDecimals {
   static final int PLACES_MAX = 24;
 
-  /** The bits of a product that are below a float's 53 and the one that rounds it. */
-  private static final long SPARE_BITS = 0x1FF;
-
   private static final int FRACTION_BITS = 52;
 
   // For each count of places: the first 64 bits of that power of a tenth, and the bits of ten's.
@@ -34,14 +31,14 @@ final class LongDecimals {
    */
   static double nearest(long digits, int places) {
     int zeros = Long.numberOfLeadingZeros(digits);
-    // The true product is less than two above this.
+    // The true product is above this, by less than two.
     long product = Math.unsignedMultiplyHigh(digits << zeros, TENTHS[places]);
-    long spare = product & SPARE_BITS;
-    if (spare == 0 || spare == SPARE_BITS) {
+    int top = (int) (product >>> 63);
+    int roundingBit = 9 + top;
+    if (digits == 0 || Long.numberOfTrailingZeros(product + 1) == roundingBit) {
       return Double.NaN;
     }
-    int top = (int) (product >>> 63);
-    long rounded = ((product >>> (9 + top)) + 1) >>> 1;
+    long rounded = ((product >>> roundingBit) + 1) >>> 1;
     long exponent = top + 11L - zeros - POWER_BITS[places] + FRACTION_BITS + Double.MAX_EXPONENT;
     return Double.longBitsToDouble(((exponent - 1) << FRACTION_BITS) + rounded);
   }

@@ -33,6 +33,27 @@ class LongDecimalsTest {
     check("1.8446744073709551616");
   }
 
+  @Test
+  void decimalsThatAreFloatsExactlyNeedNoLibrary() {
+    for (int draw = 0; draw < 10_000; draw++) {
+      double value = random.nextLong(1L << 40, 1L << 42) / 256.0;
+      long digits = new BigDecimal(value).movePointRight(8).longValueExact();
+      assertThat(LongDecimals.nearest(digits, 8)).isEqualTo(value);
+    }
+  }
+
+  @Test
+  void exactTiesAndTheirNeighboursRoundAsTheJdkDoes() {
+    for (int draw = 0; draw < 30_000; draw++) {
+      int places = random.nextInt(1, 4);
+      long odd = random.nextLong(1L << 53, 1L << 54) | 1;
+      long digits = odd * Math.powExact(5, places) + random.nextInt(-1, 2);
+      double found = LongDecimals.nearest(digits, places);
+      double wanted = Double.parseDouble(digits + "e-" + places);
+      assertThat(Double.isNaN(found) ? wanted : found).as("%d", digits).isEqualTo(wanted);
+    }
+  }
+
   private void check(String number) {
     byte[] text = (number + "\n".repeat(32)).getBytes(UTF_8);
     byte[] out = new byte[32];
