@@ -45,6 +45,9 @@ public final class WriteBuffer {
   private long keyBytes;
   private boolean frozen;
 
+  /** The table's, as of {@link #onTableGrown}. Asking it for each part is three cache misses. */
+  private long tableLabels;
+
   /** Makes a buffer with a table of its own. */
   public WriteBuffer() {
     this(new SeriesTable(SeriesTable.UNSTORED, new Digests(0)), 0, new Spellings());
@@ -97,6 +100,7 @@ public final class WriteBuffer {
   /** Counts the table's new keys, from the next call of another method. */
   public void onTableGrown() {
     keyBytes = table.heapBytes() - paidBytes;
+    tableLabels = table.texts().labelCount();
   }
 
   private Inbox openInbox() {
@@ -132,12 +136,11 @@ public final class WriteBuffer {
    */
   public boolean hasLabelsFor(long heapBytes) {
     long enough = heapBytes / FLUSH_HEAP_PER_LABEL;
-    long inTable = table.texts().labelCount();
-    if (inbox == null || inTable < enough) {
+    if (inbox == null || tableLabels < enough) {
       return false;
     }
     // A row can be a single byte.
-    long mayWait = inbox.waitingBytes() * inTable / table.count();
+    long mayWait = inbox.waitingBytes() * tableLabels / table.count();
     if (inbox.labelCount() + mayWait >= enough) {
       inbox.tryLoad();
     }
