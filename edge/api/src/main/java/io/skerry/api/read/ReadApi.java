@@ -112,6 +112,10 @@ public final class ReadApi {
   private final Executor threads =
       new ReadThreads(Thread.ofPlatform().daemon().name("read-", 1).factory());
 
+  /** As a storm of dashboards begins, a rule would wait for a thousand threads to start. */
+  private final Executor ruleThreads =
+      new ReadThreads(Thread.ofPlatform().daemon().name("read-rule-", 1).factory());
+
   /** An export keeps a core busy for as long as its client reads, so it gives way to writes. */
   private final Executor exportThreads =
       new ReadThreads(
@@ -282,7 +286,8 @@ public final class ReadApi {
   private void start(HttpExchange exchange, Kind kind, Metrics.Durations durations, Job job) {
     boolean export = kind == Kind.EXPORT;
     var limits = ReadLimits.of(exchange, clusterSettings);
-    int kept = limits.client().rank().isUrgent() ? 0 : KEPT_FOR_RULES;
+    boolean urgent = limits.client().rank().isUrgent();
+    int kept = urgent ? 0 : KEPT_FOR_RULES;
     if (!(export
         ? exports.tryTake(limits)
         : queries.availablePermits() > kept && queries.tryAcquire())) {
@@ -295,7 +300,7 @@ public final class ReadApi {
       return;
     }
     long startNanos = context.loop().nowNanos();
-    Executor pool = export ? exportThreads : threads;
+    Executor pool = export ? exportThreads : urgent ? ruleThreads : threads;
     pool.execute(
         () -> {
           try {
