@@ -91,6 +91,19 @@ class AdmissionTest {
   }
 
   @Test
+  void aSlightExcessOfVerySlowReadsIsRefusedEarlyAndRulesAreNot() {
+    test.world.setSlowJobChance(0.5);
+    List<Outcome> boards = steadily(FLEET, BOARDS, ofMillis(700), ofSeconds(100));
+    List<Outcome> rules = steadily(FLEET, RULES, ofSeconds(5), ofSeconds(100));
+    for (int second = 0; second < 100; second++) {
+      test.world.runFor(ofSeconds(1));
+      assertThat(boards.size() - over(boards)).as("open after %d s", second).isLessThan(22);
+    }
+    assertThat(boards).filteredOn(outcome -> outcome.complete).hasSizeGreaterThan(85);
+    assertAllAnswered(rules);
+  }
+
+  @Test
   void whileLiveWritesAreRefusedForCpuLongDashboardsAreToo() {
     test.reader.giveWayTo(() -> true);
     assertAllAnswered(burst(FLEET, BOARDS, 0, 1));

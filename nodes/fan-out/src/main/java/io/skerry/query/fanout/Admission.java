@@ -265,7 +265,7 @@ final class Admission {
     if (nowNanos - secondBeganNanos >= SECOND_NANOS) {
       secondBeganNanos = nowNanos;
       starvation.check();
-      lanes().forEach(Lane::everySecond);
+      lanes().forEach(lane -> lane.everySecond(nowNanos));
     }
     int waiting = waiting();
     waitingGauge.set(waiting);

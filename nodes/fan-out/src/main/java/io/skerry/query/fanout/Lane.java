@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An ordinary day's queue grows too, for the seconds of a cold start or a stall, and is then
  * soon served. So a queue that is not yet a crowd may grow for longer.
+ *
+ * <p>A slow lane is overloaded with few reads. While several dashboards' reads have waited for
+ * long, a further one would hardly be answered in time, so each arrival brings a refusal.
  */
 final class Lane {
   /** A queue of so many reads of one rank is no sign of overload. */
@@ -37,6 +40,12 @@ final class Lane {
   private static final int CROWD = 400;
 
   private static final Duration GROWTH_OF_CROWD = Duration.ofSeconds(2);
+
+  /** A third of the time for which Grafana waits. */
+  private static final Duration LATE = Duration.ofSeconds(10);
+
+  /** Fewer may just be heavy. */
+  private static final int LATE_READS = 4;
 
   /** Hears of a {@link Place} until its turn. */
   interface Listener {
@@ -86,6 +95,12 @@ final class Lane {
         while (waiting.size(client.rank()) > traffic.waitingMax()) {
           refuseOne(client.rank());
         }
+      } else if (state == State.WAITING
+          && !client.rank().isUrgent()
+          && traffic.late >= LATE_READS
+          && waiting.size(client.rank()) > WAITING_MIN
+          && saturated.getAsBoolean()) {
+        refuseOne(client.rank());
       }
       if (state == State.WAITING) {
         listener.onWaiting();
@@ -125,6 +140,9 @@ final class Lane {
     int latecomers;
     int calmSeconds;
 
+    /** How many had waited for {@link #LATE} as the last second ended. */
+    int late;
+
     /**
      * Told of each read that joins a long queue. Time goes by the reads' arrivals at the gateway,
      * so a burst that an earlier lane has spread out is still a burst, even if a few reads follow
@@ -158,6 +176,7 @@ final class Lane {
       servedLastSecond = served;
       arrived = 0;
       served = 0;
+      late = 0;
     }
   }
 
@@ -201,9 +220,13 @@ final class Lane {
     return waiting.size(rank);
   }
 
-  void everySecond() {
+  void everySecond(long nowNanos) {
     traffics.values().forEach(Traffic::endSecond);
-    waiting.items().forEach(place -> place.listener.onWaiting());
+    for (Place place : waiting.items()) {
+      trafficOf(place.client.rank()).late +=
+          nowNanos - place.arrivedNanos >= LATE.toNanos() ? 1 : 0;
+      place.listener.onWaiting();
+    }
   }
 
   void refuseOne(Rank rank) {

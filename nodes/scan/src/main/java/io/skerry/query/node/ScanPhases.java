@@ -62,6 +62,11 @@ final class ScanPhases {
     return nanos[phase.ordinal()];
   }
 
+  /** For how long it has now been waiting for a place or a turn. */
+  long waitNanos() {
+    return current == Phase.ADMISSION || current == Phase.LANE ? loop.nowNanos() - sinceNanos : 0;
+  }
+
   long queuedNanos() {
     return nanosIn(Phase.IDENTICAL) + nanosIn(Phase.ADMISSION) + nanosIn(Phase.LANE);
   }

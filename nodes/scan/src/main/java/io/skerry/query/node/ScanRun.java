@@ -32,6 +32,8 @@ import org.slf4j.LoggerFactory;
 final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
   private static final Logger LOG = LoggerFactory.getLogger(ScanRun.class);
 
+  private static final long QUEUED_AFTER_NANOS = 1_000_000_000;
+
   private final ScanServices services;
   private final ReadMessage.Open request;
   private final ReadClient client;
@@ -234,9 +236,10 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     }
   }
 
-  /** Whether it waits behind long scans, which may take minutes. */
+  /** Whether it waits behind long scans, which may take minutes, or has long waited for others. */
   private boolean isQueued() {
-    return waitingIn != null && waitingIn != services.shortScans();
+    return (waitingIn != null && waitingIn != services.shortScans())
+        || phases.waitNanos() >= QUEUED_AFTER_NANOS;
   }
 
   /** Whether it is to end within milliseconds, unless the node is short of CPU. */

@@ -43,6 +43,9 @@ final class SliceScheduler {
    */
   private static final int LONG_TURNS_PER_ROUND = 3;
 
+  /** Unless so many rules wait there. Then they are falling behind, and need the whole lane. */
+  private static final int BACKLOG_OF_RULES = 6;
+
   /** So that a storm of glances does not stop short scans. */
   private static final int GLANCES_IN_A_ROW = 4;
 
@@ -139,8 +142,7 @@ final class SliceScheduler {
 
   private final class Lane {
     private final FairQueue<Job> glances = new FairQueue<>();
-    private final FairQueue<Job> waiting;
-    private final int turnsPerRound;
+    private final FairQueue<Job> waiting = new FairQueue<>();
     private int turnsInRound;
     private int glancesInARow;
     private final Loop.Pool pool;
@@ -150,9 +152,6 @@ final class SliceScheduler {
 
     Lane(int width, Loop.Pool pool) {
       this.pool = pool;
-      turnsPerRound =
-          pool == Loop.Pool.LONG_QUERY ? LONG_TURNS_PER_ROUND : FairQueue.TURNS_PER_ROUND;
-      waiting = new FairQueue<>(turnsPerRound);
       free = width;
     }
 
@@ -178,10 +177,16 @@ final class SliceScheduler {
       starting = true;
       while (free > 0 && !(glances.isEmpty() && waiting.isEmpty())) {
         free--;
-        (isTurnOfGlance() ? glances : waiting).removeNext().start(new Place(this));
+        (isTurnOfGlance() ? glances : waiting).removeNext(turnsPerRound()).start(new Place(this));
       }
       starting = false;
       hasWaiting = !(glances.isEmpty() && waiting.isEmpty());
+    }
+
+    private int turnsPerRound() {
+      return pool == Loop.Pool.LONG_QUERY && waiting.size(Rank.RULE) < BACKLOG_OF_RULES
+          ? LONG_TURNS_PER_ROUND
+          : FairQueue.TURNS_PER_ROUND;
     }
 
     private boolean isTurnOfGlance() {
@@ -191,7 +196,7 @@ final class SliceScheduler {
       }
       boolean hasUrgent = glances.hasAnyFrom(Rank.RULE);
       if (hasUrgent != waiting.hasAnyFrom(Rank.RULE)) {
-        turnsInRound = (turnsInRound + 1) % turnsPerRound;
+        turnsInRound = (turnsInRound + 1) % turnsPerRound();
         return hasUrgent == (turnsInRound != 0);
       }
       glancesInARow = (glancesInARow + 1) % (GLANCES_IN_A_ROW + 1);

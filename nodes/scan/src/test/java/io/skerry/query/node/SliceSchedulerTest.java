@@ -39,20 +39,36 @@ class SliceSchedulerTest {
 
   @Test
   void longRulesLeaveLongPanelsOneTurnInThree() {
+    assertThat(longTurns(4).subList(0, 18)).filteredOn(RULES::equals).hasSize(12);
+  }
+
+  @Test
+  void aBacklogOfLongRulesLeavesThemOneInSixteen() {
+    assertThat(longTurns(8).subList(0, 32)).filteredOn(RULES::equals).hasSize(30);
+  }
+
+  /** So many rules and as many panels each ask for one slice after another. */
+  private List<ReadClient> longTurns(int scans) {
     List<ReadClient> turns = new ArrayList<>();
     scheduler.submit(RULES, started::add, Size.LONG, Kind.USUAL, false);
-    for (int slice = 0; slice < 40; slice++) {
-      ReadClient client = slice % 2 == 0 ? RULES : ReadClient.UNKNOWN;
-      SliceScheduler.Job job =
-          place -> {
-            turns.add(client);
-            place.end();
-          };
-      scheduler.submit(client, job, Size.LONG, Kind.USUAL, true);
+    for (int scan = 0; scan < scans; scan++) {
+      keepAsking(RULES, turns);
+      keepAsking(ReadClient.UNKNOWN, turns);
     }
     started.getFirst().end();
+    return turns;
+  }
 
-    assertThat(turns.subList(0, 18)).filteredOn(RULES::equals).hasSize(12);
+  private void keepAsking(ReadClient client, List<ReadClient> turns) {
+    SliceScheduler.Job job =
+        place -> {
+          turns.add(client);
+          if (turns.size() < 40) {
+            keepAsking(client, turns);
+          }
+          place.end();
+        };
+    scheduler.submit(client, job, Size.LONG, Kind.USUAL, true);
   }
 
   @Test

@@ -32,15 +32,9 @@ public final class FairQueue<T> {
   }
 
   private final List<RankQueue<T>> ranks = new ArrayList<>();
-  private final int turnsPerRound;
   private int size;
 
   public FairQueue() {
-    this(TURNS_PER_ROUND);
-  }
-
-  public FairQueue(int turnsPerRound) {
-    this.turnsPerRound = turnsPerRound;
     for (Rank _ : Rank.values()) {
       ranks.add(new RankQueue<>());
     }
@@ -88,6 +82,11 @@ public final class FairQueue<T> {
 
   /** Takes the item whose turn it is. There must be one. */
   public T removeNext() {
+    return removeNext(TURNS_PER_ROUND);
+  }
+
+  /** The same, with another length of a round. */
+  public T removeNext(int turnsPerRound) {
     int lower = size;
     for (Rank rank : Rank.values()) {
       RankQueue<T> queue = ranks.get(rank.ordinal());
