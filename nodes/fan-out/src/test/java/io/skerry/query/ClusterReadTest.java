@@ -378,6 +378,23 @@ class ClusterReadTest {
   }
 
   @Test
+  void aReadWaitsLongerForAReplayButNotForEver() {
+    for (int seconds : List.of(22, 28)) {
+      var test = new ReadWorld(1);
+      test.replaying.add(5);
+      test.world.after(Duration.ofSeconds(seconds), test.replaying::clear);
+      ReadWorld.Outcome outcome =
+          test.read(new ReadTask.ListLabels(EXPORT_ALL.filters(), Optional.of("id"), 0));
+      test.await(outcome);
+      if (seconds == 22) {
+        assertThat(outcome.complete).isTrue();
+      } else {
+        assertThat(outcome.failure).hasMessageContaining("still replaying");
+      }
+    }
+  }
+
+  @Test
   void anExportAsksAgainForARegionWhoseFollowerListsADeletedFile() {
     for (int region = 0; region < ReadWorld.REGIONS; region++) {
       var test = new ReadWorld(region);

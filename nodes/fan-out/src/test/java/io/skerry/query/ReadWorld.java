@@ -122,6 +122,7 @@ final class ReadWorld {
   final List<SimHost> nodes = new ArrayList<>();
   final Map<Labels, Points> series = new TreeMap<>();
   final Set<Integer> unreadable = new TreeSet<>();
+  final Set<Integer> replaying = new TreeSet<>();
   private final List<Runnable> hurries = new ArrayList<>();
 
   /** Regions whose next snapshot is a follower's, with a file that has been deleted. */
@@ -333,6 +334,9 @@ final class ReadWorld {
                     ? Optional.of(leaders[region].info().address())
                     : Optional.empty(),
                 RegionLayout.UNSPLIT));
+        continue;
+      } else if (replaying.contains(region)) {
+        answers.add(RegionSource.NotHere.replayedBy(node.info().address(), region));
         continue;
       }
       open[0]++;

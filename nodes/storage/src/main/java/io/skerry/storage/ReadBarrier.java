@@ -10,6 +10,7 @@ import io.skerry.query.protocol.SummaryUpdate;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.data.RegionSummary;
 import io.skerry.storage.data.Snapshots;
+import io.skerry.storage.region.CacheWarmer;
 import io.skerry.storage.region.Leader;
 import io.skerry.storage.region.Region;
 import io.skerry.storage.region.Regions;
@@ -39,8 +40,15 @@ final class ReadBarrier implements RegionSource {
   private final Regions regions;
   private final Snapshots snapshots;
   private final StorageLink link;
+  private final CacheWarmer warmer;
 
-  ReadBarrier(Services services, Regions regions, Snapshots snapshots, StorageLink link) {
+  ReadBarrier(
+      Services services,
+      Regions regions,
+      Snapshots snapshots,
+      StorageLink link,
+      CacheWarmer warmer) {
+    this.warmer = warmer;
     this.link = link;
     this.services = services;
     this.regions = regions;
@@ -57,6 +65,11 @@ final class ReadBarrier implements RegionSource {
     } else {
       pinning.startOnceConfirmed();
     }
+  }
+
+  @Override
+  public boolean isRecovering() {
+    return warmer.isRecovering();
   }
 
   @Override
@@ -196,6 +209,7 @@ final class ReadBarrier implements RegionSource {
     private final @Nullable Leader leader;
     private long sequence;
     private boolean answered;
+    private boolean replays;
 
     Wanted(Pinning pinning, int place, Region region, @Nullable Leader leader) {
       this.pinning = pinning;
@@ -253,6 +267,7 @@ final class ReadBarrier implements RegionSource {
     }
 
     private void awaitEntries() {
+      replays = true;
       if (leader != null) {
         leader.onConfirmed(sequence);
       }
@@ -268,7 +283,15 @@ final class ReadBarrier implements RegionSource {
     void giveUp() {
       region
           .storeFaultLasting(ReadSettings.PATIENCE)
-          .ifPresentOrElse(fault -> refuse(new AwaitsStore(region.id(), fault)), this::refuse);
+          .ifPresentOrElse(fault -> refuse(new AwaitsStore(region.id(), fault)), this::putOff);
+    }
+
+    private void putOff() {
+      if (replays && leader != null && leader.equals(region.role()) && !region.held()) {
+        refuse(NotHere.replayedBy(services.context().self().address(), region.id()));
+      } else {
+        refuse();
+      }
     }
 
     void refuse() {

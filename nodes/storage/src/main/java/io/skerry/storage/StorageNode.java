@@ -174,7 +174,7 @@ public final class StorageNode implements Node {
         });
     link.reportDoubt(doubts::left);
     governor = new Governor(services, workers, regions);
-    reads = new ReadBarrier(services, regions, snapshots, link);
+    reads = new ReadBarrier(services, regions, snapshots, link, workers.warmer());
     scans = new ReadService(context, reads, results, settings.reads());
     reviewedNanos = loop.nowNanos();
     roundNanos = loop.nowNanos();

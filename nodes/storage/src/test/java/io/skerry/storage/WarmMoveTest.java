@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.Slice;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.lsm.FileInfo;
+import io.skerry.query.node.RegionSource;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.storage.region.Role;
 import io.skerry.storage.services.StorageSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,6 +73,33 @@ class WarmMoveTest {
         .isLessThan(Duration.ofMillis(200));
     rig.runMillis(3_000);
     assertThat(rig.host("s2").metrics().sum("skerry_file_fetches_total")).isEqualTo(RECENT_FILES);
+  }
+
+  @Test
+  void anHeirAsksForStoredResultsAndLetsDashboardsFetchOnlyAfterThoseFiles() {
+    List<String> results = new ArrayList<>();
+    rig.world.store().delayGets(this::isFile, Duration.ofSeconds(2));
+    rig.world.store().failGets(key -> key.endsWith(".results") && !results.add(key));
+    RegionSource reads = rig.node("s2").regionSource();
+
+    rig.lead("s2", 0);
+    rig.runMillis(1_000);
+    assertThat(results).isEmpty();
+    assertThat(reads.isRecovering()).isTrue();
+
+    rig.runMillis(1_500);
+    assertThat(results).hasSize(1);
+    assertThat(reads.isRecovering()).isFalse();
+  }
+
+  @Test
+  void filesThatHangHoldUpAnHeirsDashboardsOnlyBriefly() {
+    rig.world.store().delayGets(this::isFile, Duration.ofHours(1));
+
+    rig.lead("s2", 0);
+    rig.runMillis(3_500);
+
+    assertThat(rig.node("s2").regionSource().isRecovering()).isFalse();
   }
 
   @Test

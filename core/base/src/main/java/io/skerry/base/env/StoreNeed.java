@@ -11,8 +11,10 @@ public enum StoreNeed {
   CONTROL,
   MANIFEST,
   TABLE,
-  /** A read that a client waits for. */
+  /** A read that a client waits for, or the files that rules need after a failover. */
   READ,
+  /** What a dashboard's scan fetches ahead. */
+  PANEL,
   UPLOAD,
   /** Prefetches, merges and sweeps. */
   SPARE;

@@ -5,6 +5,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Address;
 import io.skerry.promql.model.QueryException;
+import io.skerry.query.ReadSettings;
 import io.skerry.query.protocol.ReadMessage;
 import io.skerry.query.protocol.SeriesStream;
 import java.time.Duration;
@@ -266,10 +267,9 @@ final class NodeScan {
     noteDelay(page.delayMicros());
     page.cost().ifPresent(read::addCost);
     page.refused().forEach(refusal -> owed.clear(refusal.region()));
-    read.retryRefused(
-        page.refused().stream().flatMap(this::toAskNext).toList(),
-        "storage node " + node + " does not lead it",
-        Duration.ZERO);
+    if (!page.refused().isEmpty()) {
+      retry(page.refused());
+    }
     page.chunkEnd().ifPresent(this::onChunk);
     if (read.over()) {
       return;
@@ -290,6 +290,15 @@ final class NodeScan {
           undelivered.forEach(read::deliver);
           read.onScanEnd(this);
         });
+  }
+
+  private void retry(List<ReadMessage.Refusal> refusals) {
+    boolean replays = refusals.stream().anyMatch(each -> each.leader().equals(Optional.of(node)));
+    read.retryRefused(
+        refusals.stream().flatMap(this::toAskNext).toList(),
+        "storage node " + node + (replays ? " is still replaying its log" : " does not lead it"),
+        Duration.ZERO,
+        replays ? Read.PATIENCE_WITH_REPLAY : ReadSettings.PATIENCE);
   }
 
   /** Children start out on their parent's node. */

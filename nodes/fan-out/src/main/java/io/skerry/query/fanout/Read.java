@@ -59,6 +59,9 @@ public final class Read {
    */
   private static final long ATTEMPT_NANOS_MAX = ReadSettings.PATIENCE.toNanos() / 4;
 
+  /** A replay ends by itself. This is just short of a query's usual deadline, which says less. */
+  static final Duration PATIENCE_WITH_REPLAY = Duration.ofSeconds(25);
+
   /** A region's failed attempts so far, the time of the last, and the patience they have used. */
   private record Trouble(int attempts, long lastNanos, long usedNanos, Optional<Address> hint) {}
 
@@ -390,10 +393,12 @@ public final class Read {
     retryRefused(
         regions.stream().map(region -> new ReadMessage.Refusal(region, Optional.empty())).toList(),
         cause,
-        wasted);
+        wasted,
+        ReadSettings.PATIENCE);
   }
 
-  void retryRefused(List<ReadMessage.Refusal> refusals, String cause, Duration wasted) {
+  void retryRefused(
+      List<ReadMessage.Refusal> refusals, String cause, Duration wasted, Duration patience) {
     if (over || refusals.isEmpty()) {
       return;
     }
@@ -405,7 +410,7 @@ public final class Read {
       long usedNanos =
           before.usedNanos
               + Math.max(wasted.toNanos(), Math.min(now - before.lastNanos, ATTEMPT_NANOS_MAX));
-      if (usedNanos > ReadSettings.PATIENCE.toNanos()) {
+      if (usedNanos > patience.toNanos()) {
         fail(
             new QueryException(
                 QueryException.Kind.UNAVAILABLE,

@@ -1,10 +1,13 @@
 package io.skerry.query.node;
 
 import io.skerry.base.env.Loop;
+import io.skerry.base.env.StoreNeed;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.query.protocol.FairQueue;
 import io.skerry.query.protocol.ReadClient;
+import io.skerry.query.protocol.ReadClient.Rank;
 import io.skerry.series.SeriesSnapshot.Prefetch;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,11 +16,15 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs scans' {@link Prefetch} jobs many at a time. Scans take turns by rank. Used on the loop. */
+/**
+ * Runs scans' {@link Prefetch} jobs many at a time. Scans take turns by rank, and after a failover
+ * dashboards have none until the node has what rules need. Used on the loop.
+ */
 final class Prefetcher {
   private static final Logger LOG = LoggerFactory.getLogger(Prefetcher.class);
   private static final int PLACES = 64;
@@ -33,6 +40,8 @@ final class Prefetcher {
 
   /** Beyond this, a scan would push out what it has fetched before it has read it. */
   private static final double CACHE_SHARE_MAX = 0.5;
+
+  private static final Duration RECOVERY_POLL = Duration.ofMillis(50);
 
   /** One scan's jobs. */
   private static final class Batch {
@@ -82,10 +91,13 @@ final class Prefetcher {
   /** The whole files that are being fetched, and the scans that wait for each. */
   private final Map<Prefetch, List<Batch>> wholeFiles = new HashMap<>();
 
+  private final BooleanSupplier recovering;
+  private boolean polling;
   private int placesTaken;
   private long silentSinceNanos;
 
-  Prefetcher(Loop loop) {
+  Prefetcher(Loop loop, BooleanSupplier recovering) {
+    this.recovering = recovering;
     this.loop = loop;
   }
 
@@ -110,7 +122,15 @@ final class Prefetcher {
 
   private void fill() {
     while (placesTaken < PLACES && !batches.isEmpty()) {
-      Batch batch = batches.removeNext();
+      Batch batch;
+      if (!recovering.getAsBoolean()) {
+        batch = batches.removeNext();
+      } else if (batches.hasAnyFrom(Rank.RULE)) {
+        batch = batches.removeNext(batches.size(Rank.HIGH) > 0 ? Rank.HIGH : Rank.RULE);
+      } else {
+        fillLater();
+        return;
+      }
       if (batch.hasNext()) {
         batches.addLast(batch.client, batch);
         run(batch, batch.waiting.remove());
@@ -118,6 +138,18 @@ final class Prefetcher {
         batch.queued = false;
         batch.finishOne();
       }
+    }
+  }
+
+  private void fillLater() {
+    if (!polling) {
+      polling = true;
+      loop.after(
+          RECOVERY_POLL,
+          () -> {
+            polling = false;
+            fill();
+          });
     }
   }
 
@@ -135,13 +167,15 @@ final class Prefetcher {
       silentSinceNanos = loop.nowNanos();
     }
     placesTaken += placesOf(batch, job);
+    StoreNeed need = batch.client.rank().isUrgent() ? StoreNeed.READ : StoreNeed.PANEL;
     loop.offload(
         Loop.Pool.FETCH,
-        () -> {
-          try (QueryBudget part = batch.budget.newPart()) {
-            return job.run(part);
-          }
-        },
+        need.of(
+            () -> {
+              try (QueryBudget part = batch.budget.newPart()) {
+                return job.run(part);
+              }
+            }),
         more -> {
           if (batch.waiting.addAll(more) && !batch.queued) {
             batch.unfinished++;

@@ -1,5 +1,6 @@
 package io.skerry.query.node;
 
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Address;
 import io.skerry.query.protocol.ReadIndex;
 import io.skerry.query.protocol.Sought;
@@ -33,6 +34,11 @@ public interface RegionSource {
   /** What it can add, at little cost, to a gateway's copies of its regions' summaries. */
   default List<SummaryUpdate> updatesFor(List<SummaryUpdate.Position> copies) {
     return List.of();
+  }
+
+  /** Whether it needs the object store for regions that have failed over to it. */
+  default boolean isRecovering() {
+    return false;
   }
 
   /**
@@ -73,7 +79,12 @@ public interface RegionSource {
    * The node cannot answer for the region now. It names the likely leader if it knows one, or the
    * first child if the region is split.
    */
-  record NotHere(int region, Optional<Address> leader, int firstChild) implements Answer {}
+  record NotHere(int region, Optional<Address> leader, int firstChild) implements Answer {
+    /** A node names itself if it leads the region, and has yet to catch up with its log. */
+    public static NotHere replayedBy(Address self, int region) {
+      return new NotHere(region, Optional.of(self), RegionLayout.UNSPLIT);
+    }
+  }
 
   /** Its leader has long been without the object store, so asking again would be in vain. */
   record AwaitsStore(int region, String fault) implements Answer {}

@@ -54,7 +54,7 @@ record ScanServices(
         new ScanQueue(1, () -> true, queued(context, "trial")),
         new ScanQueue(
             places, () -> memory.usedBytes() < memory.queryBytesMax(), queued(context, "long")),
-        new Prefetcher(context.loop()),
+        new Prefetcher(context.loop(), regions::isRecovering),
         new Allowance(2 * settings.parallelism() - 1),
         new Allowance(settings.parallelism() - 1),
         new IdleCores(context.loop()),

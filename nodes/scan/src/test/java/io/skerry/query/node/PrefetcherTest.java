@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,7 @@ final class PrefetcherTest {
   void aRuleFetchesAheadOfTheDashboardsThatWait() {
     var world = new SimWorld(1, SimWorld.spec(1, 1, 3));
     SimHost host = world.addHost(Role.STORAGE, "s1");
-    Prefetcher prefetcher = host.start(context -> new Prefetcher(context.loop()));
+    Prefetcher prefetcher = host.start(context -> new Prefetcher(context.loop(), () -> false));
     var memory = new QueryMemory(1 << 30);
     List<Rank> done = new ArrayList<>();
 
@@ -46,10 +47,34 @@ final class PrefetcherTest {
   }
 
   @Test
+  void onlyRulesFetchWhileTheNodeRecovers() {
+    var world = new SimWorld(1, SimWorld.spec(1, 1, 3));
+    SimHost host = world.addHost(Role.STORAGE, "s1");
+    var recovering = new AtomicBoolean(true);
+    Prefetcher prefetcher = host.start(context -> new Prefetcher(context.loop(), recovering::get));
+    List<Rank> done = new ArrayList<>();
+
+    for (Rank rank : List.of(Rank.DASHBOARD, Rank.RULE)) {
+      host.post(
+          () ->
+              prefetcher.start(
+                  new ReadClient(rank, "", 0),
+                  List.of(new ColdRegion(Collections.nCopies(50, _ -> List.of()))),
+                  new QueryMemory(1 << 30).newBudget(),
+                  () -> done.add(rank)));
+    }
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(done).containsExactly(Rank.RULE);
+
+    recovering.set(false);
+    world.await("the dashboard", Duration.ofSeconds(1), () -> done.size() == 2);
+  }
+
+  @Test
   void scansThatWantTheSameWholeFilesShareTheirFetches() {
     var world = new SimWorld(1, SimWorld.spec(1, 1, 3));
     SimHost host = world.addHost(Role.STORAGE, "s1");
-    Prefetcher prefetcher = host.start(context -> new Prefetcher(context.loop()));
+    Prefetcher prefetcher = host.start(context -> new Prefetcher(context.loop(), () -> false));
     var memory = new QueryMemory(1 << 30);
     var fetches = new AtomicInteger();
     var region = new ColdRegion(List.of(new WholeFile("a", fetches), new WholeFile("b", fetches)));
@@ -74,7 +99,7 @@ final class PrefetcherTest {
   void largeRangesAreFetchedFewAtATime() {
     var world = new SimWorld(1, SimWorld.spec(1, 1, 3));
     SimHost host = world.addHost(Role.STORAGE, "s1");
-    Prefetcher prefetcher = host.start(context -> new Prefetcher(context.loop()));
+    Prefetcher prefetcher = host.start(context -> new Prefetcher(context.loop(), () -> false));
     var begun = new AtomicInteger();
     List<Integer> begunAtFirstAndLast = new ArrayList<>();
 

@@ -136,6 +136,11 @@ public final class ResultKeeper {
     }
   }
 
+  /** Whether any that it was asked to load have yet to come. */
+  public boolean isLoading() {
+    return loads > 0;
+  }
+
   private void loadNext() {
     while (loads < LOADS_MAX && !unloaded.isEmpty()) {
       unloaded.pollFirstEntry().getValue().run();

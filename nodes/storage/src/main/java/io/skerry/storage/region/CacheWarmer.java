@@ -2,6 +2,7 @@ package io.skerry.storage.region;
 
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.StoreNeed;
+import io.skerry.logclient.Checkpoint;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.SeriesSnapshot.Prefetch;
 import io.skerry.storage.data.RegionData;
@@ -23,6 +24,9 @@ import java.util.function.UnaryOperator;
  * and for each region that it follows. A move waits for that, or an outage of the store that began
  * just then would fail every rule of the fleet for minutes. A region that is to be led here gets
  * its stored results too, which nothing waits for.
+ *
+ * <p>A failover can take all that the store has. So an heir asks for tables first, then for these
+ * files, then for the results, and only then lets dashboards fetch. See journal/heirs-reads.md.
  */
 public final class CacheWarmer {
   private static final Duration SILENCE = Duration.ofSeconds(3);
@@ -33,17 +37,22 @@ public final class CacheWarmer {
 
   private static final int PLACES_OF_LARGE = 4;
 
+  /** Results do not wait for so few files, which may hang. */
+  private static final int LAST_FETCHES = 2;
+
   private record Job(Prefetch fetch, int places) {}
 
   /** One region's fetches. */
   final class Warming {
     private final Deque<Job> waiting;
     private final Runnable onDone;
+    private final boolean ofHeir;
     private int unfinished;
     private boolean failed;
     private boolean cancelled;
 
-    private Warming(List<Job> jobs, Runnable onDone) {
+    private Warming(List<Job> jobs, boolean ofHeir, Runnable onDone) {
+      this.ofHeir = ofHeir;
       waiting = new ArrayDeque<>(jobs);
       this.onDone = onDone;
       unfinished = jobs.size();
@@ -60,7 +69,11 @@ public final class CacheWarmer {
 
     void cancel() {
       cancelled = true;
-      queue.remove(this);
+      queue().remove(this);
+    }
+
+    private SequencedSet<Warming> queue() {
+      return ofHeir ? ofHeirs : others;
     }
 
     private void onFetched() {
@@ -79,8 +92,15 @@ public final class CacheWarmer {
   private final ResultKeeper results;
   private final TableLoads tables;
   private final Loop loop;
-  private final SequencedSet<Warming> queue = new LinkedHashSet<>();
+  private final SequencedSet<Warming> ofHeirs = new LinkedHashSet<>();
+  private final SequencedSet<Warming> others = new LinkedHashSet<>();
+  private final Deque<Runnable> resultLoads = new ArrayDeque<>();
   private int placesTaken;
+  private int heirsFetches;
+
+  /** When a region last failed over to this node, or one of its files came. */
+  private long inheritedNanos;
+
   private long progressNanos;
 
   public CacheWarmer(Services services, ResultKeeper results, TableLoads tables) {
@@ -89,15 +109,39 @@ public final class CacheWarmer {
     this.results = results;
     this.services = services;
     loop = services.loop();
+    inheritedNanos = loop.nowNanos() - SILENCE.toNanos();
   }
 
   /** Calls {@code onDone} later, unless the result is done already, stalls or is cancelled. */
-  Warming forLeader(RegionData data, boolean withResults, Runnable onDone) {
-    if (withResults) {
-      results.load(data);
+  Warming forMove(RegionData data, Runnable onDone) {
+    results.load(data);
+    return run(jobsOfLeader(data), false, onDone);
+  }
+
+  /** For a region that was not warmed before its claim. */
+  Warming forLeader(RegionData data, boolean failedOver) {
+    if (failedOver) {
+      inheritedNanos = loop.nowNanos();
+      Checkpoint checkpoint = data.checkpoint();
+      resultLoads.add(
+          () -> {
+            if (checkpoint.equals(data.checkpoint())) {
+              results.load(data);
+            }
+          });
     }
+    return run(jobsOfLeader(data), failedOver, () -> {});
+  }
+
+  /** Whether it is fetching for regions that have failed over, and is getting somewhere. */
+  public boolean isRecovering() {
+    return (heirsFetches > 0 || !resultLoads.isEmpty() || results.isLoading())
+        && loop.nowNanos() - inheritedNanos < SILENCE.toNanos();
+  }
+
+  private List<Job> jobsOfLeader(RegionData data) {
     String manifest = data.checkpoint().key();
-    return run(jobsFor(data, file -> guard -> unlessLost(file, guard, manifest)), onDone);
+    return jobsFor(data, file -> guard -> unlessLost(file, guard, manifest));
   }
 
   private List<Job> jobsFor(RegionData data, UnaryOperator<Prefetch> wrap) {
@@ -132,7 +176,7 @@ public final class CacheWarmer {
     if (!objects.isEmpty()) {
       jobs.add(new Job(_ -> renew(objects), PLACES_OF_LARGE));
     }
-    return run(jobs, () -> {});
+    return run(jobs, false, () -> {});
   }
 
   private List<Prefetch> renew(List<String> objects) {
@@ -144,18 +188,21 @@ public final class CacheWarmer {
     }
   }
 
-  private Warming run(List<Job> jobs, Runnable onDone) {
-    Warming warming = new Warming(jobs, onDone);
+  private Warming run(List<Job> jobs, boolean ofHeir, Runnable onDone) {
+    Warming warming = new Warming(jobs, ofHeir, onDone);
     if (!warming.isDone()) {
-      queue.add(warming);
-      fill();
+      warming.queue().add(warming);
     }
+    fill();
     return warming;
   }
 
   /** Tables go first, since their regions' keys are spelled out until they have come. */
   private void fill() {
-    while (placesTaken < PLACES && !queue.isEmpty() && !tables.keepsSomeWaiting()) {
+    while (placesTaken < PLACES
+        && !(ofHeirs.isEmpty() && others.isEmpty())
+        && !tables.keepsSomeWaiting()) {
+      SequencedSet<Warming> queue = ofHeirs.isEmpty() ? others : ofHeirs;
       Warming warming = queue.getFirst();
       Job job = warming.waiting.remove();
       if (warming.waiting.isEmpty()) {
@@ -165,18 +212,28 @@ public final class CacheWarmer {
         progressNanos = loop.nowNanos();
       }
       placesTaken += job.places;
+      heirsFetches += warming.ofHeir ? 1 : 0;
       loop.offload(
           Loop.Pool.FETCH,
-          StoreNeed.SPARE.of(() -> job.fetch.run(ScanGuard.NONE)),
+          (warming.ofHeir ? StoreNeed.READ : StoreNeed.SPARE)
+              .of(() -> job.fetch.run(ScanGuard.NONE)),
           _ -> {
             progressNanos = loop.nowNanos();
-            onEnd(job, warming::onFetched);
+            inheritedNanos = warming.ofHeir ? progressNanos : inheritedNanos;
+            onEnd(warming, job, warming::onFetched);
           },
-          _ -> onEnd(job, warming::onFailed));
+          _ -> onEnd(warming, job, warming::onFailed));
+    }
+    while (!resultLoads.isEmpty()
+        && ofHeirs.isEmpty()
+        && heirsFetches <= LAST_FETCHES
+        && !tables.isLoading()) {
+      resultLoads.remove().run();
     }
   }
 
-  private void onEnd(Job job, Runnable outcome) {
+  private void onEnd(Warming warming, Job job, Runnable outcome) {
+    heirsFetches -= warming.ofHeir ? 1 : 0;
     placesTaken -= job.places;
     outcome.run();
     fill();

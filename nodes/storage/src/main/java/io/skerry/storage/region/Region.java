@@ -388,7 +388,7 @@ public final class Region {
   private boolean warmCache(Address leader) {
     if (warming == null && data.checkpoint().version() > 0) {
       workers.peers().askForResults(leader, id);
-      warming = workers.warmer().forLeader(data, true, this::onReplayed);
+      warming = workers.warmer().forMove(data, this::onReplayed);
     }
     return warming == null || warming.isDone();
   }
@@ -399,7 +399,7 @@ public final class Region {
    */
   private void warmCacheOfHeir(Leader leader) {
     if (warming == null && leader.open()) {
-      warming = workers.warmer().forLeader(data, leader.claim().from().isEmpty(), () -> {});
+      warming = workers.warmer().forLeader(data, leader.claim().from().isEmpty());
     }
   }
 

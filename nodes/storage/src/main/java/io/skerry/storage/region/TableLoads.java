@@ -39,6 +39,11 @@ public final class TableLoads {
     return !waiting.isEmpty();
   }
 
+  /** Whether any is on its way, and the store is not silent. */
+  boolean isLoading() {
+    return running > 0 && !silent;
+  }
+
   /** Sets what runs whenever it may have ceased to {@linkplain #keepsSomeWaiting keep any}. */
   void whenNoneWaits(Runnable task) {
     onNoneWaiting = task;
