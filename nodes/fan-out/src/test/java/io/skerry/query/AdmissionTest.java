@@ -97,7 +97,7 @@ class AdmissionTest {
     List<Outcome> rules = steadily(FLEET, RULES, ofSeconds(5), ofSeconds(100));
     for (int second = 0; second < 100; second++) {
       test.world.runFor(ofSeconds(1));
-      assertThat(boards.size() - over(boards)).as("open after %d s", second).isLessThan(22);
+      assertThat(boards.size() - over(boards)).as("open after %d s", second).isLessThan(28);
     }
     assertThat(boards).filteredOn(outcome -> outcome.complete).hasSizeGreaterThan(85);
     assertAllAnswered(rules);

@@ -41,8 +41,8 @@ final class Lane {
 
   private static final Duration GROWTH_OF_CROWD = Duration.ofSeconds(2);
 
-  /** A third of the time for which Grafana waits. */
-  private static final Duration LATE = Duration.ofSeconds(10);
+  /** Half of the time for which Grafana waits. */
+  private static final Duration LATE = Duration.ofSeconds(15);
 
   /** Fewer may just be heavy. */
   private static final int LATE_READS = 4;
