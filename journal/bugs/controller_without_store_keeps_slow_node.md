@@ -1,13 +1,13 @@
-# Open: a controller without the store keeps a slow node
+# A controller without the store kept a slow node
 
 Found by an independent test of 0.9.0 on real processes.
 
-**Trigger.** Several: the controller alone cannot reach the store, and a storage node stutters.
+**How it showed.** The controller alone could not reach the store. A storage node that stuttered was `slow`, and still led its region after 45 s.
 
-**How it showed.** It was `slow`, and still led its region after 45 s. Writes waited over 0.5 s 256 times, against 24. Every storage node could reach the store.
+**Cause.** The store counted as away whenever the controller's own calls failed, and a slow node then keeps its regions.
 
-**Cause.** `Roster.storeSeemsAway` is true whenever the controller's own calls fail, and `RegionKeeper.isBestOffWith` then keeps the slow leader.
+**Fix.** The controller then has five storage nodes probe the store, and goes by their median. Their reports alone would not do, since an idle node notices no outage. The region left after 5 s.
 
-**Not yet tried.** Judge by the storage nodes' reports, since it is the heirs that need the store.
+**Cost.** Five probes a second at most, while the controller's calls fail.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** `SlowNodesTest.aSlowNodeLosesItsRegionsIfTheStoreFailsOnlyControllers`, and the script of this name.

@@ -1,13 +1,13 @@
-# Open: a gateway that is cut off stays ready
+# A gateway that was cut off stayed ready
 
 Found by an independent test of 0.9.0 on real processes.
 
-**Trigger.** One fault (a gateway is cut off from the other nodes, but reaches its clients and the object store).
+**How it showed.** It reached only its clients and the object store, failed every write (42 of 42 from 20 to 45 s), and answered `/ready` with 200 throughout.
 
-**How it showed.** It fails every write (42 of 42 from 20 to 45 s) and answers `/ready` with 200 throughout. Behind a balancer, its share of all writes and reads fails for as long as the cut lasts. The same shows in `cut_zone_takes_every_region`.
+**Cause.** Only the controller's verdict made a gateway unready, and that could not arrive. The lease was renewed from the store.
 
-**Cause.** `GatewayNode.ready` is `serves() && lease.held() && !link.cutOff()`. `cutOff` is set only by the controller's `RollCallMessage.CutOff`, which cannot arrive, and the lease is renewed from the object store.
+**Fix.** After 8 s without a controller a gateway pings the leaders that it knows, once a second. It is unready once it has missed most of them three times running, and ready again with the first round in which it does not. A third would be too few: with a zone and the only controller lost, all gateways would leave together. The 11 s outlast a stall of 10 s.
 
-**Not yet tried.** A gateway that has no controller, and has itself missed over a third of the leaders for some seconds, turns unready.
+**Cost.** If all controllers and most storage nodes are down, no gateway is ready.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** `RollCallTest.aGatewayThatIsCutOffFromAllSaysSoItselfButNotOneThatOnlyLacksAController`, and the script of this name.

@@ -1,13 +1,13 @@
-# Open: one cut link stops a gateway's deletes
+# One cut link stopped a gateway's deletes
 
 Found by an independent test of 0.9.0 on real processes.
 
-**Trigger.** One fault (the single link between a gateway and the active controller is cut).
+**How it showed.** With its link to the active controller cut, a gateway answered deletes, splits and moves with 503, and said that no controller ran.
 
-**How it showed.** From 25 s after the cut and on, deletes (and splits and moves) there get 503 after 10 s, while it stays ready. The text says that no controller runs or topic 0 has lost its quorum; both are false, and another gateway serves the same request. Writes and reads go on.
+**Cause.** Its calls had only that link.
 
-**Cause.** `ControlLink.sendToActive` has only the direct link, standbys relay nothing, and `GatewayNode.ready` ignores the controller.
+**Fix.** After 3 s without the active controller, a gateway sends its calls to the standbys too, and they pass them on (`CallRelay`). There is no new message, and a standby of 0.9.0 ignores them. The controller [asks how long no other gateway has changed anything](../order-of-changes.md). Calls through one standby may be those of several gateways, so each counts as another's.
 
-**Not yet tried.** Let a standby pass calls on. At least say that this gateway cannot reach the controller.
+**Left.** Without a standby the calls still fail, and the error now names this cause too. `/admin/problems` there still says that no controller is active.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** `RollCallTest.aStandbyPassesOnTheCallsOfAGatewayThatIsCutFromTheActiveController`, and the script of this name.

@@ -1,13 +1,15 @@
-# Open: `stuttering_beside_busy_gateway`
+# A busy gateway excused a stuttering storage node
 
 Found by [reading the new rule for a lack of CPU](../tests-for-0.9.0.md#the-guards-that-speed-work-touched).
 
-**How it shows.** On one machine, with the gateway on a core beside six busy loops, a storage node that stopped for 630 ms of each 700 was not set aside in 40 s. Without the loops that took 4 s. One run each.
+**How it showed.** On one machine, with the gateway on a core beside six busy loops, a storage node that stopped for 630 ms of each 700 was not set aside in 40 s.
 
-**Cause.** A starved gateway [speaks for its machine](../busy-or-faulty.md), and on one machine that lack is general. The excuse has no end.
+**Cause.** A starved gateway [speaks for its machine](../busy-or-faulty.md), and on one machine that lack is general. The excuse had no end.
 
-**Why it stays.** [No line was found](../slow-nodes.md#what-a-lack-of-cpu-cannot-explain) between a stop and the stalls of a healthy node that lacks CPU.
+**Fix.** The [share of silence](briefly_stopping_heir_not_set_aside.md) that ends a replay's excuse ends this one too. It took 5 s.
 
-[The rule for heirs](stuttering_heir_not_set_aside.md) was tried here too, and set the node aside in 4 s. But it also set aside the node of `SlowNodesTest.aLackOfCpuThatAllShareMovesNoRegion`, whose loop waits for threads that get no core.
+**Tried in vain.** That rule as it was also set aside the node of `SlowNodesTest.aLackOfCpuThatAllShareMovesNoRegion`, whose loop waits for threads that get no core. What tells the two apart is the node's peers: there they starve too. So a starved peer now counts as a stuttering one does, and at most a third may.
 
-**Test.** The script of this name.
+**Left.** While most storage nodes starve, a stutter is still excused.
+
+**Test.** `SlowNodesTest.starvedGatewaysDoNotExcuseAStutterOfOneStorageNode`, and the script of this name.

@@ -421,7 +421,7 @@ final class ActiveController implements ControllerNode.Duty {
     var liveness = around.liveness();
     boolean burdened = regionKeeper.recovery().burdens(node);
     return node.role() == Role.STORAGE
-        ? (burdened && !liveness.stuttersAlone(node.id())) || liveness.lackedCpu(node.id())
+        ? (burdened || liveness.lackedCpu(node.id())) && !liveness.stuttersAlone(node.id())
         : burdened || liveness.shortOfCpu();
   }
 

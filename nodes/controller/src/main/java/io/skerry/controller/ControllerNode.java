@@ -170,6 +170,11 @@ public final class ControllerNode implements Node {
     }
 
     @Override
+    public boolean standsBy() {
+      return !active();
+    }
+
+    @Override
     public void onRollCall(Address from, RollCallMessage message) {
       if (duty instanceof ActiveController controller) {
         controller.onRollCall(from, message);

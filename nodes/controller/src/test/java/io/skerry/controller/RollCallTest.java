@@ -3,6 +3,8 @@ package io.skerry.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.Role;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.RollCallMessage;
 import io.skerry.controller.process.ControllerSettings;
 import java.time.Duration;
@@ -92,6 +94,34 @@ class RollCallTest {
       cluster.run(6_000);
     }
     assertThat(cluster.epochs()).isEqualTo(epochs + 6);
+  }
+
+  @Test
+  void aGatewayThatIsCutOffFromAllSaysSoItselfButNotOneThatOnlyLacksAController() {
+    cluster.controllers.keySet().forEach(node -> cluster.world.network().cut(node, "g1"));
+    List.of("s1", "s2").forEach(node -> cluster.world.network().cut(node, "g1"));
+    cluster.run(30_000);
+    assertThat(cluster.gateway.cutOff()).isFalse();
+
+    cluster.world.network().cut("s3", "g1");
+    cluster.await("it to be unready", 5_000, cluster.gateway::cutOff);
+    cluster.world.network().heal();
+    cluster.await("it to be ready", 2_000, () -> !cluster.gateway.cutOff());
+  }
+
+  @Test
+  void aStandbyPassesOnTheCallsOfAGatewayThatIsCutFromTheActiveController() {
+    long epochs = cluster.epochs();
+    addGateways(3);
+    var active = cluster.activeController();
+    cluster.world.network().cut(active.id(), "g1");
+    cluster.run(20_000);
+    assertThat(cluster.activeController()).isSameAs(active);
+
+    assertThat(cluster.call(new AdminRequest.Move(cluster.ledBy("s1").getFirst(), "s2")))
+        .isNotInstanceOf(AdminReply.Failed.class);
+    assertThat(cluster.epochs()).isEqualTo(epochs + 1);
+    assertThat(cluster.call(new AdminRequest.Move(0, "s9"))).asString().contains("no storage node");
   }
 
   @Test

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules for setting nodes aside. The simulator has the faults themselves, with real writes. */
 final class SlowNodesTest {
@@ -208,7 +210,34 @@ final class SlowNodesTest {
   }
 
   @Test
-  void anHeirThatStuttersIsSetAsideThoughItReplays() {
+  void aSlowNodeLosesItsRegionsIfTheStoreFailsOnlyControllers() {
+    start(6);
+    cluster.controllers.keySet().forEach(node -> cluster.world.store().cutOff(node, true));
+    cluster.send(new AdminRequest.Unset("any"));
+    cluster.run(8_000);
+    assertThat(cluster.call(new AdminRequest.ListProblems()))
+        .asString()
+        .contains("cannot use the object store");
+    delay(1);
+    cluster.await("s1 to be empty", 8_000, () -> cluster.ledBy("s1").isEmpty());
+  }
+
+  @Test
+  void starvedGatewaysDoNotExcuseAStutterOfOneStorageNode() {
+    start(3);
+    IntStream.rangeClosed(4, 12)
+        .forEach(i -> cluster.start(cluster.world.addHost(Role.GATEWAY, "g" + i)));
+    starving = true;
+    cluster.world.hosts(Role.GATEWAY).forEach(this::starve);
+    cluster.run(3_000);
+    delayed.add("s1");
+    stutter(cluster.world.host("s1"), 630);
+    cluster.await("s1 to be empty", 10_000, () -> cluster.ledBy("s1").isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 630})
+  void anHeirThatStuttersIsSetAsideThoughItReplays(int stopMillis) {
     start(6);
     cluster.storage.values().forEach(node -> node.replaysSlowly = true);
     List<Integer> orphans = cluster.ledBy("s1");
@@ -220,7 +249,7 @@ final class SlowNodesTest {
             .findFirst()
             .orElseThrow();
     delayed.add(heir);
-    stutter(cluster.world.host(heir), 630);
+    stutter(cluster.world.host(heir), stopMillis);
     cluster.await(heir + " to be set aside", 10_000, () -> cluster.stateOf(heir).equals("slow"));
   }
 

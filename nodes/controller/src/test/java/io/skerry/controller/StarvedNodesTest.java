@@ -6,6 +6,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.controller.process.ControllerSettings;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -66,6 +67,18 @@ class StarvedNodesTest {
 
     cluster.storage.get("s1").scanCost = 0.5;
     cluster.await("s1 to be filled", 120_000, () -> cluster.ledBy("s1").size() >= 36);
+  }
+
+  @Test
+  void evenMemoryDoesNotKeepItsRegionsThere() {
+    Arrays.fill(cluster.buffers, 2_000);
+    cluster.storage.keySet().stream()
+        .skip(3)
+        .forEach(id -> cluster.call(new AdminRequest.Drain(id)));
+    cluster.storage.values().forEach(node -> node.scanCost = 0.1);
+    cluster.run(90_000);
+    cluster.storage.get("s1").scanCost = 5;
+    cluster.await("s1 to shed", 15_000, () -> cluster.ledBy("s1").size() <= 12);
   }
 
   @Test

@@ -93,7 +93,7 @@ final class AdminCalls {
             loop.random().nextLong(), request, true, requester.name(), serialFor(request));
     OptionalLong unreadSince = heldUpSince(requester);
     calls.put(message.id(), new Pending(message, requester, onReply, loop.nowNanos(), unreadSince));
-    link.sendToActive(message);
+    link.sendCall(message);
   }
 
   private OptionalLong heldUpSince(Requester requester) {
@@ -161,8 +161,11 @@ final class AdminCalls {
   }
 
   void onAnswer(Address controller, ControlMessage.Answer answer) {
-    // What a deposed controller could not do, the active one may be doing.
-    if (controller.equals(link.active()) || !(answer.reply() instanceof AdminReply.Failed)) {
+    // What a deposed controller could not do, the active one may be doing. One that the heartbeats
+    // have told of its successor only passes on that one's answers.
+    if (controller.equals(link.active())
+        || !link.connected()
+        || !(answer.reply() instanceof AdminReply.Failed)) {
       end(answer.id(), answer.reply());
     }
   }
@@ -175,7 +178,7 @@ final class AdminCalls {
   }
 
   void resendAll() {
-    calls.values().forEach(call -> link.sendToActive(call.message));
+    calls.values().forEach(call -> link.sendCall(call.message));
   }
 
   void beat() {
@@ -190,7 +193,7 @@ final class AdminCalls {
                     + " "
                     + link.noController().remedy()));
       } else if (call.silentBeats % BEATS_PER_RESEND == 0) {
-        link.sendToActive(call.message);
+        link.sendCall(call.message);
       }
     }
   }

@@ -235,6 +235,15 @@ public abstract class ControlLink {
     }
   }
 
+  /** While the active controller is not heard, the others get it too, and may pass it on. */
+  final void sendCall(ControlMessage.Call call) {
+    if (connected()) {
+      sendToActive(call);
+    } else if (active != null) {
+      controllers.forEach(controller -> channel.send(controller, call));
+    }
+  }
+
   /** Tells the active controller the node's status without waiting for the next beat. */
   protected final void heartbeatNow() {
     sendToActive(heartbeat(status()));

@@ -123,7 +123,7 @@ public final class GatewayLink extends ControlLink {
             "Check that node's --advertise, and DNS. Names must resolve before nodes are ready.");
   }
 
-  /** Whether the controller holds that clients would be better off with another gateway. */
+  /** Whether clients would be better off with another gateway. */
   public boolean cutOff() {
     return rollCaller.cutOff();
   }
@@ -146,6 +146,7 @@ public final class GatewayLink extends ControlLink {
 
   @Override
   protected void acknowledged(ControlMessage.Ack ack) {
+    rollCaller.onControllerHeard();
     if (identity == null && ack.identity().isPresent()) {
       identity = ack.identity().get();
       context.peers().onGeneration(ack.identity().get().generation());
@@ -185,6 +186,9 @@ public final class GatewayLink extends ControlLink {
     if (beatsAlone > BEATS_UNTIL_ALONE) {
       outage = new ControlMessage.Outage(noController().text(), false);
       outageBeatsLeft = 1;
+      if (withStatus) {
+        rollCaller.callAlone(routes.leaders());
+      }
     }
     Address controller = active();
     if (complaining && controller != null) {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** A gateway's part in a roll call. */
 final class RollCaller {
@@ -18,6 +19,8 @@ final class RollCaller {
   /** The controller repeats its verdict once a second, for as long as it stands. */
   private static final Duration VERDICT_LIFE = Duration.ofMillis(2_500);
 
+  private static final int ROUNDS_UNTIL_CUT_OFF = 3;
+
   private final Loop loop;
   private final Network network;
   private final Network.Channel<RollCallMessage> channel;
@@ -26,6 +29,7 @@ final class RollCaller {
   private final Set<Address> present = new HashSet<>();
 
   private int freshVerdicts;
+  private int roundsAlone;
 
   RollCaller(NodeContext context) {
     loop = context.loop();
@@ -38,13 +42,26 @@ final class RollCaller {
   }
 
   boolean cutOff() {
-    return freshVerdicts > 0;
+    return freshVerdicts > 0 || roundsAlone >= ROUNDS_UNTIL_CUT_OFF;
+  }
+
+  /**
+   * A round of its own, for a gateway that no verdict can reach. Every gateway may be in that state
+   * at once, so it takes the silence of most leaders, and not of a third.
+   */
+  void callAlone(List<Address> leaders) {
+    ping(leaders, absent -> roundsAlone = 2 * absent.size() > leaders.size() ? roundsAlone + 1 : 0);
+  }
+
+  void onControllerHeard() {
+    roundsAlone = 0;
   }
 
   private void receive(Address from, RollCallMessage message) {
     if (message instanceof RollCallMessage.Call call) {
-      call.nodes().forEach(node -> channel.send(node, new RollCallMessage.Ping()));
-      loop.after(TIME_TO_ANSWER, () -> answer(from, call));
+      ping(
+          call.nodes(),
+          absent -> channel.send(from, new RollCallMessage.Absent(call.round(), absent)));
     } else if (message instanceof RollCallMessage.Present) {
       present.add(from);
     } else if (message instanceof RollCallMessage.CutOff) {
@@ -53,11 +70,16 @@ final class RollCaller {
     }
   }
 
-  private void answer(Address controller, RollCallMessage.Call call) {
-    // The ping or its answer may wait behind a large write or result.
-    call.nodes().stream().filter(network::busyWith).forEach(present::add);
-    List<Address> absent = call.nodes().stream().filter(node -> !present.contains(node)).toList();
-    present.clear();
-    channel.send(controller, new RollCallMessage.Absent(call.round(), absent));
+  private void ping(List<Address> nodes, Consumer<List<Address>> onAbsent) {
+    nodes.forEach(node -> channel.send(node, new RollCallMessage.Ping()));
+    loop.after(
+        TIME_TO_ANSWER,
+        () -> {
+          // The ping or its answer may wait behind a large write or result.
+          nodes.stream().filter(network::busyWith).forEach(present::add);
+          List<Address> absent = nodes.stream().filter(node -> !present.contains(node)).toList();
+          present.clear();
+          onAbsent.accept(absent);
+        });
   }
 }

@@ -53,6 +53,11 @@ public final class RouteTable {
     return region < leaders.length ? leaders[region] : null;
   }
 
+  /** Each node that leads a region, once. */
+  List<Address> leaders() {
+    return Arrays.stream(leaders).filter(Objects::nonNull).distinct().toList();
+  }
+
   public long epoch(int region) {
     return epochs[region];
   }

@@ -48,8 +48,8 @@ public final class LogClient implements Log {
   /** The last writer given out for each region, open or not: no epoch may get a second. */
   private final Map<Integer, Writer> writers = new HashMap<>();
 
-  /** The furthest that answers have shown each region, apart from what its writer knows. */
-  private final Map<Integer, Sighting> sightings = new HashMap<>();
+  /** By topic, the furthest that answers have shown each region. Its writer may know more. */
+  private final Map<Integer, Map<Integer, Sighting>> sightings = new HashMap<>();
 
   private final CommitPoints commits = new CommitPoints();
 
@@ -191,7 +191,9 @@ public final class LogClient implements Log {
 
   @Override
   public void sight(int region, RegionState state) {
-    sightings.merge(region, Sighting.of(region, state), Sighting::furthest);
+    sightings
+        .computeIfAbsent(context.cluster().topicOf(region), _ -> new HashMap<>())
+        .merge(region, Sighting.of(region, state), Sighting::furthest);
   }
 
   @Override
@@ -233,11 +235,12 @@ public final class LogClient implements Log {
   }
 
   private LogMessage.Testimony testimony(int topic) {
+    Map<Integer, Sighting> seen = sightings.getOrDefault(topic, Map.of());
+    // A region is sighted before it gets a writer.
+    Stream<Writer> own = seen.keySet().stream().map(writers::get).filter(Objects::nonNull);
     return new LogMessage.Testimony(
         topic,
-        Stream.concat(sightings.values().stream(), writers.values().stream().map(Writer::seen))
-            .filter(seen -> context.cluster().topicOf(seen.region()) == topic)
-            .toList(),
+        Stream.concat(seen.values().stream(), own.map(Writer::seen)).toList(),
         commits.of(topic));
   }
 

@@ -85,7 +85,14 @@ public final class Admin {
     this.retention = retention;
     this.splitter = splitter;
     this.settings = settings;
-    order = new ChangeOrder(around, new ConflictingChanges(around, settings), this::start);
+    order =
+        new ChangeOrder(
+            around, new ConflictingChanges(around, settings), this::isController, this::start);
+  }
+
+  private boolean isController(Address address) {
+    return roster.withRole(Role.CONTROLLER).stream()
+        .anyMatch(node -> node.address().equals(address));
   }
 
   public void onCall(Address gateway, ControlMessage.Call call) {

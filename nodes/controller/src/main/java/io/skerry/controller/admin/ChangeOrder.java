@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * Puts operators' changes in one order. A change takes its place when it is heard, and begins once
@@ -38,6 +39,10 @@ final class ChangeOrder {
   private final ControllerContext around;
   private final BiConsumer<Address, ControlMessage.Call> begin;
   private final ConflictingChanges rivals;
+
+  /** Whether an address is that of a standby, whose calls may be any gateway's. */
+  private final Predicate<Address> isRelay;
+
   private final SequencedMap<Long, Place> places = new LinkedHashMap<>();
   private final Map<Address, Long> lastBegunAt = new HashMap<>();
 
@@ -47,8 +52,10 @@ final class ChangeOrder {
   ChangeOrder(
       ControllerContext around,
       ConflictingChanges rivals,
+      Predicate<Address> isRelay,
       BiConsumer<Address, ControlMessage.Call> begin) {
     this.rivals = rivals;
+    this.isRelay = isRelay;
     this.around = around;
     this.begin = begin;
     knownSince = around.ticks().now();
@@ -113,9 +120,10 @@ final class ChangeOrder {
   }
 
   private long quietMillis(Address gateway) {
+    boolean relayed = isRelay.test(gateway);
     long latest =
         lastBegunAt.entrySet().stream()
-            .filter(other -> !other.getKey().equals(gateway))
+            .filter(other -> relayed || !other.getKey().equals(gateway))
             .mapToLong(Map.Entry::getValue)
             .max()
             .orElse(knownSince);

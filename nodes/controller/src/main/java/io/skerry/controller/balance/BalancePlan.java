@@ -102,7 +102,6 @@ final class BalancePlan {
   private boolean relieve(Member from) {
     List<Member> emptiestFirst =
         targets.stream()
-            .filter(node -> !node.share.isReduced())
             .sorted(Comparator.comparingDouble(memory::share))
             .limit(MANY_TIMES)
             .toList();

@@ -33,14 +33,20 @@ final class MemoryPlan {
   private final double sharePerByte;
 
   MemoryPlan(Collection<Member> nodes) {
-    double mean = nodes.stream().mapToLong(node -> node.storage.memoryBytes()).average().orElse(0);
+    double mean =
+        nodes.stream().mapToDouble(node -> node.storage.memoryBytes()).sum()
+            / nodes.stream().mapToDouble(node -> node.share.fraction()).sum();
     boolean matters =
         nodes.stream()
             .anyMatch(
                 node ->
                     NEGLIGIBLE_ONE_IN * node.storage.memoryBytes() > node.storage.bufferLimit());
     sharePerByte = matters ? 1 / mean : 0;
-    nodes.forEach(node -> shares.put(node, sharePerByte * (double) node.storage.memoryBytes()));
+    for (Member node : nodes) {
+      // As with load, what it must not be given counts as taken.
+      double barred = matters ? 1 - node.share.fraction() : 0;
+      shares.put(node, sharePerByte * (double) node.storage.memoryBytes() + barred);
+    }
   }
 
   double share(Member node) {

@@ -47,6 +47,7 @@ public final class Roster {
   private final Map<String, ControlMessage.Offer> offers = new HashMap<>();
   private final Member self;
   private long sessions;
+  private boolean storageReachesStore;
 
   /**
    * Greets every node on record.
@@ -129,9 +130,14 @@ public final class Roster {
 
   /** Whether the object store seems to fail everybody, so that no region can open on a new node. */
   public boolean storeSeemsAway() {
-    return around.storeAccess().fails()
+    return (around.storeAccess().fails() && !storageReachesStore)
         || withRole(Role.STORAGE).stream()
             .anyMatch(node -> node.up() && node.health.sick() && !node.health.relieved());
+  }
+
+  /** Notes whether storage nodes have passed a probe since this controller's own began to fail. */
+  public void setStorageReachesStore(boolean reaches) {
+    storageReachesStore = reaches;
   }
 
   /** The log nodes whose {@link Saturation} holds. */

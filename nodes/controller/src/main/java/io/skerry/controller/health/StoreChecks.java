@@ -50,6 +50,9 @@ public final class StoreChecks {
   private long round;
   private long startedAt;
 
+  /** Otherwise the round only asks whether the store fails more than this controller. */
+  private boolean anySuspect;
+
   /** A slow probe does not count against a node that is {@code busy}. */
   public StoreChecks(
       ControllerContext around, Roster roster, Predicate<Member> busy, Consumer<Member> onChange) {
@@ -89,8 +92,12 @@ public final class StoreChecks {
         others.add(node);
       }
     }
-    if (asked.isEmpty()) {
-      return;
+    anySuspect = !asked.isEmpty();
+    if (!around.storeAccess().fails()) {
+      roster.setStorageReachesStore(false);
+      if (!anySuspect) {
+        return;
+      }
     }
     Collections.shuffle(others, around.loop().random());
     others.stream().limit(WITNESSES).forEach(asked::add);
@@ -107,7 +114,10 @@ public final class StoreChecks {
             .filter(node -> !node.health.sick() && !node.storage.storeTroubled())
             .toList();
     long usualMicros = medianMicros(calm.isEmpty() ? asked : calm);
-    asked.forEach(node -> judge(node, usualMicros));
+    roster.setStorageReachesStore(around.storeAccess().fails() && usualMicros < NO_ANSWER_MICROS);
+    if (anySuspect) {
+      asked.forEach(node -> judge(node, usualMicros));
+    }
     asked.clear();
     answers.clear();
   }

@@ -70,9 +70,11 @@ public final class Recovery {
 
   /** Whether any node on this one's machine is replaying such a region. */
   public boolean burdens(Member node) {
-    return replays.keySet().stream()
-        .filter(region -> !region.retired)
-        .anyMatch(region -> heir(region).address().host().equals(node.address().host()));
+    return counts.entrySet().stream()
+        .anyMatch(
+            heir ->
+                heir.getValue() > 0
+                    && heir.getKey().address().host().equals(node.address().host()));
   }
 
   private Member heir(Region region) {

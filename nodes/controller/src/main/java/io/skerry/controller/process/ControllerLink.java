@@ -19,6 +19,8 @@ public final class ControllerLink extends ControlLink {
     /** The controller with this epoch is active and has answered. */
     void onActiveHeard(long epoch);
 
+    boolean standsBy();
+
     void onRollCall(Address from, RollCallMessage message);
 
     void onTiming(Address from, TimingMessage message);
@@ -28,6 +30,7 @@ public final class ControllerLink extends ControlLink {
 
   private final Listener listener;
   private final StoreMonitor store;
+  private final CallRelay relay = new CallRelay(this::send);
   private final Network.Channel<RollCallMessage> rollCall;
   private final Network.Channel<TimingMessage> timing;
 
@@ -58,6 +61,12 @@ public final class ControllerLink extends ControlLink {
 
   @Override
   protected void handle(Address from, ControlMessage message) {
+    Address active = active();
+    if (from.equals(active)) {
+      relay.fromActive(message);
+    } else if (active != null && connected() && listener.standsBy()) {
+      relay.fromGateway(from, message, active);
+    }
     if (message instanceof ControlMessage.ToController request) {
       listener.onMessage(from, request);
     } else if (message instanceof ControlMessage.ProbeStore(long round)) {

@@ -37,10 +37,14 @@ public final class Liveness {
   /** Evidence of slowness is this old at most when it is judged. */
   private static final int SHORTAGE_MEMORY_TICKS = 3 * Ticks.PER_SECOND;
 
-  /** A node stutters once it has been silent for longer than this, so many times running. */
-  private static final int STOP_TICKS = Ticks.PER_SECOND / 2;
+  /** A longer gap between heartbeats is silence. */
+  private static final long SILENCE_NANOS = ControlLink.BEAT.toNanos() * 7 / 5;
 
-  private static final int STOPS_OF_STUTTER = 6;
+  /** One gap counts for this at most, so that a single pause is no stutter. */
+  private static final long GAP_NANOS_MAX = 1_000_000_000;
+
+  private static final double SILENCE_MEMORY_NANOS = 4e9;
+  private static final double STUTTER_SHARE = 2.0 / 3;
 
   /** The nodes of one role on one machine. They do the same work, so they starve together. */
   private record Crew(String machine, Role role) {}
@@ -53,10 +57,8 @@ public final class Liveness {
     /** When it was last heard after a missed beat. */
     long resumedAt;
 
-    /** The silences that it has had one after another, and when the last ended. */
-    int stops;
-
-    long stopEndedAt;
+    /** The share of the last seconds that it spent in silence. */
+    double silentShare;
 
     long excusedUntil;
     boolean starved;
@@ -117,9 +119,10 @@ public final class Liveness {
     if (ticks.since(pulse.heardAt) > BEAT_TICKS) {
       pulse.resumedAt = ticks.now();
     }
-    if (ticks.since(pulse.heardAt) > STOP_TICKS) {
-      pulse.stops = pulse.heardAt - pulse.stopEndedAt <= STOP_TICKS ? pulse.stops + 1 : 1;
-      pulse.stopEndedAt = ticks.now();
+    if (pulse.everHeard) {
+      long gap = Math.min(nowNanos - pulse.heardNanos, GAP_NANOS_MAX);
+      pulse.silentShare +=
+          ((gap > SILENCE_NANOS ? 1 : 0) - pulse.silentShare) * gap / SILENCE_MEMORY_NANOS;
     }
     pulse.heardAt = ticks.now();
     pulse.heardNanos = nowNanos;
@@ -277,23 +280,24 @@ public final class Liveness {
   }
 
   /**
-   * Whether a storage node keeps falling silent though it waits for no core, while most others do
-   * not. No replay explains that, since a loop that is only busy still sends its heartbeats.
+   * Whether a storage node is mostly silent though it waits for no core, while most others are
+   * well. No load explains that, since a loop that is only busy still sends its heartbeats. A peer
+   * that starves in a general lack of CPU is not well: this loop may wait for threads that do.
    */
   public boolean stuttersAlone(String id) {
     Pulse pulse = pulses.get(id);
-    if (pulse == null || pulse.starved || !stutters(pulse)) {
+    if (pulse == null || pulse.starved || pulse.silentShare <= STUTTER_SHARE) {
       return false;
     }
     List<Pulse> peers =
         pulses.values().stream()
             .filter(peer -> peer.alive && peer.node.role() == Role.STORAGE)
             .toList();
-    return peers.stream().filter(this::stutters).count() <= Math.ceilDiv(peers.size(), 3);
+    return peers.stream().filter(this::ails).count() <= Math.ceilDiv(peers.size(), 3);
   }
 
-  private boolean stutters(Pulse pulse) {
-    return pulse.stops >= STOPS_OF_STUTTER && pulse.heardAt - pulse.stopEndedAt <= STOP_TICKS;
+  private boolean ails(Pulse pulse) {
+    return pulse.silentShare > STUTTER_SHARE / 2 || (pulse.starved && lackedCpu(pulse.node.id()));
   }
 
   public void tick() {

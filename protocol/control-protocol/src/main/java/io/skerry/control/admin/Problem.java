@@ -11,8 +11,9 @@ public record Problem(boolean blocking, String what, String why, String remedy) 
           true,
           "No controller is active, so the cluster's state is unknown, and nothing moves or fails"
               + " over.",
-          "Either no controller runs, or log topic 0 has lost its quorum, without which none can"
-              + " take over. In that case writes to the topic's regions fail too.",
+          "Either no controller runs, or this gateway cannot reach it, or log topic 0 has lost its"
+              + " quorum, without which none can take over. In the last case writes to the topic's"
+              + " regions fail too.",
           "Start a controller. If one runs, start the log nodes that are down. For one whose disk"
               + " is gone for good, run: skerry lost-disk NODE");
 
