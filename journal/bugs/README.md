@@ -118,6 +118,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [Prometheus counted a partial remote write as wholly failed](partial_remote_write_counts_as_all_failed.md)
 - [The peak recipe missed a gap between two sites](peak_misses_gap_between_sites.md)
 - [The peak recipe was refused for 50,000 meters](peak_recipe_refused_for_a_fleet.md)
+- [Open: Prometheus' names merge across requests](prometheus_names_merge_across_requests.md)
 - [Prometheus 2 found no escaped metric by a regular expression](prometheus2_regex_misses_escaped_names.md)
 - [Open: a purge after splits floods the store](purge_after_splits_floods_store.md)
 - [Putting the latest disks back after an unseen rollback lost a flush](put_back_disks_name_removed_manifest.md)
@@ -151,6 +152,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [A rollup changed a corrected pair's increase](rollup_changes_increase_of_corrected_pair.md)
 - [The runbook's export and import undid a flushed correction and a delete](runbook_import_undoes_flushed_writes.md)
 - [An SDK's two deltas of one tick replaced each other](sdk_deltas_of_one_tick_overwrite.md)
+- [Open: a second delta of one step replaces the first](second_delta_of_step_replaces_first.md)
 - [A shared file of settings changed an exported query](shared_config_changes_exported_query.md)
 - [A gap's energy was billed at the peak price](short_gap_billed_at_peak_unlisted.md)
 - [A site's rule waited behind the rules of the fleet](site_rule_waits_behind_fleet_rules.md)
@@ -174,6 +176,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [Two brief stalls of a disk, hours apart, lost a spilled file](two_brief_stalls_lose_spilled_file.md)
 - [With two zones and a spare, the loss of either zone stopped writes](two_zones_either_loss_stops_writes.md)
 - [A `__type__` broke off an exported join](type_label_breaks_exported_join.md)
+- [New series of known labels and names passed the limit in an unread region](unread_region_passes_known_names.md)
 - [An upgraded cluster merged OTLP's names silently](upgraded_cluster_merges_otlp_names.md)
 - [An upgraded cluster stored command lines in clear](upgraded_cluster_stores_command_lines.md)
 - [An upgraded pair's daily polls counted twice, unwarned](upgraded_pair_counts_daily_polls_twice.md)
