@@ -2,6 +2,7 @@ package io.skerry.promql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.pipeline.Partial;
@@ -104,7 +105,7 @@ class DivisionTest {
         .map(
             output ->
                 output.stream()
-                    .filter(each -> division.hashOf(each.labels()) % PARTS == part)
+                    .filter(each -> division.hashOf(Slice.of(each.labels().key())) % PARTS == part)
                     .toList())
         .toList();
   }

@@ -1,19 +1,24 @@
 package io.skerry.api.read;
 
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.promql.Query;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.TypeLabels;
+import io.skerry.promql.pipeline.Partial;
 import io.skerry.promql.plan.Division;
 import io.skerry.promql.plan.Result;
 import io.skerry.query.protocol.Chunks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartsExport {
   private static final int PARTS_MAX = 256;
+  private static final int PIECES_MAX = 256;
 
   /** The bins' open blocks may take this share of a query's memory. */
   private static final int OPEN_BLOCKS_DIVISOR = 8;
@@ -55,14 +61,29 @@ final class PartsExport {
   void run(Query whole, Sink sink) throws IOException {
     for (int slice = 0; slice < whole.sliceCount(); slice++) {
       try (QueryBudget memory = request.budget().newPart();
+          QueryBudget bin = request.budget().newPart();
           QueryBudget kept = request.budget().newPart()) {
         kept.reserve((long) parts * Spool.BLOCK_BYTES);
         Query query = read(whole, slice, memory);
         Spool bins = Objects.requireNonNull(spool);
         query.finishInParts(
-            IntStream.range(0, parts)
-                .mapToObj(part -> Evaluation.load(bins.read(part), query, memory))
-                .iterator(),
+            new Iterator<>() {
+              private final Iterator<Slice> pieces =
+                  IntStream.range(0, parts)
+                      .boxed()
+                      .flatMap(part -> piecesOf(bins, part, bin))
+                      .iterator();
+
+              @Override
+              public boolean hasNext() {
+                return pieces.hasNext();
+              }
+
+              @Override
+              public List<List<Partial>> next() {
+                return Evaluation.load(Stream.of(pieces.next()), query, memory);
+              }
+            },
             kept,
             series -> {
               try {
@@ -77,6 +98,25 @@ final class PartsExport {
         closeSpool();
       }
     }
+  }
+
+  /** Divides a bin further, since joins and sorts are far quicker in the processor's cache. */
+  private Stream<Slice> piecesOf(Spool bins, int part, QueryBudget memory) {
+    memory.release(memory.reservedBytes());
+    ByteWriter[] pieces = new ByteWriter[Math.clamp(bins.blocks(part), 1, PIECES_MAX)];
+    Arrays.setAll(pieces, _ -> new ByteWriter(0));
+    bins.read(part)
+        .forEach(
+            block -> {
+              memory.reserve(2L * block.length());
+              Chunks.forEachPartial(
+                  block, (entry, _) -> pieces[hashOf(entry) / parts % pieces.length].write(entry));
+            });
+    return Stream.of(pieces).map(ByteWriter::slice);
+  }
+
+  private int hashOf(Slice entry) {
+    return division.hashOf(Chunks.keyOf(entry));
   }
 
   /** Fills the spool, and returns the plan whose outputs it has. */
@@ -95,10 +135,7 @@ final class PartsExport {
   }
 
   private boolean add(Spool bins, Slice chunk) {
-    Chunks.forEachPartial(
-        chunk,
-        (entry, _) ->
-            bins.add(Math.floorMod(division.hashOf(Chunks.labelsOf(entry)), parts), entry));
+    Chunks.forEachPartial(chunk, (entry, _) -> bins.add(hashOf(entry) % parts, entry));
     return true;
   }
 

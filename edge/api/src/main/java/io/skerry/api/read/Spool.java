@@ -73,6 +73,11 @@ final class Spool implements AutoCloseable {
     return failure.getMessage().endsWith(FULL);
   }
 
+  /** How many blocks of a bin are written. */
+  long blocks(int bin) {
+    return blocks.stream().filter(block -> block.bin == bin).count();
+  }
+
   /** A bin's entries, in runs that are read as the stream is consumed. */
   Stream<Slice> read(int bin) {
     return Stream.concat(

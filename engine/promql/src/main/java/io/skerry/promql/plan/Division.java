@@ -1,5 +1,9 @@
 package io.skerry.promql.plan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.Slice;
 import io.skerry.promql.function.RangeFunction;
 import io.skerry.promql.function.ValueFunction;
 import io.skerry.promql.model.Aggregator;
@@ -14,7 +18,6 @@ import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.promql.syntax.Expr;
 import io.skerry.series.Labels;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -30,11 +33,13 @@ import org.jspecify.annotations.Nullable;
 public final class Division {
   private final Expr query;
   private final Grouping kept;
+  private final List<Slice> names;
   private final @Nullable Aggregator ofParts;
 
   private Division(Expr query, Grouping kept, @Nullable Aggregator ofParts) {
     this.query = query;
     this.kept = kept;
+    names = kept.names().stream().map(name -> Slice.of(name.getBytes(UTF_8))).toList();
     this.ofParts = ofParts;
   }
 
@@ -57,9 +62,15 @@ public final class Division {
         : keptBy(last.operand()).map(kept -> new Division(last, kept, ofParts));
   }
 
-  /** The same for any two series, or partials, that can meet. */
-  public int hashOf(Labels labels) {
-    return (Arrays.hashCode(kept.of(labels).key()) * 0x9E3779B9) >>> Short.SIZE;
+  /** Of a {@link Labels#key}. It is the same for any two series, or partials, that can meet. */
+  public int hashOf(Slice key) {
+    int hash = 0;
+    for (var in = new ByteReader(key); in.hasRemaining(); ) {
+      boolean named = names.contains(in.readSized());
+      Slice value = in.readSized();
+      hash = named == kept.without() ? hash : (hash + value.hashCode()) * 0x9E3779B9;
+    }
+    return hash >>> Short.SIZE;
   }
 
   /** Whether the result can have a label that the selected series have. */

@@ -46,11 +46,12 @@ public final class Chunks {
     }
   }
 
-  /** Those of one such entry. */
-  public static Labels labelsOf(Slice partial) {
+  /** The {@link Labels#key} of one such entry. */
+  public static Slice keyOf(Slice partial) {
     var in = new ByteReader(partial);
     in.readVarInt();
-    return Labels.wrap(in.readString(), in.readSized().toArray());
+    in.readSized();
+    return in.readSized();
   }
 
   /**
