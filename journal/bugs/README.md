@@ -111,7 +111,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [One OTLP request of many scopes held other senders' writes](otlp_scopes_freeze_other_writes.md)
 - [A storage node could not restart on an XFS disk that its own cache had filled](own_cache_stops_start_on_xfs.md)
 - [Skew faked a reset in a subquery of an expression](pair_fakes_reset_in_subquery_of_expression.md)
-- [Open: lookbacks that are set at once pass their limit](parallel_lookbacks_pass_limit.md)
+- [Lookbacks that were set at once passed their limit](parallel_lookbacks_pass_limit.md)
 - [Uploads that shared a slow link all timed out](parallel_uploads_all_time_out.md)
 - [Parquet exports of long texts ended a gateway](parquet_export_of_long_texts_kills_gateway.md)
 - [DuckDB found no NaN in a Parquet export](parquet_hides_withheld_bills.md)

@@ -1,4 +1,4 @@
-# Open: lookbacks that are set at once pass their limit
+# Lookbacks that were set at once passed their limit
 
 Found by an independent test of 0.9.0 on real processes.
 
@@ -6,8 +6,12 @@ Found by an independent test of 0.9.0 on real processes.
 
 **How it showed.** Ten lookbacks that are set at once all get 200; in turn, four are refused. Removing a wider lookback above such rules also gets 200. Either way `sum(load_kw)`, and so each rule with an instant selector, then gets 400 for "over 128 kinds".
 
-**Cause.** Only `LookbackApi.additions` checks, against the gateway's copy of the settings. `removal` checks nothing, nor does the controller as it stores `Configure` and `Unset`.
+**Cause.** Only a gateway checked, only additions, and against its own copy of the settings.
 
-**Not yet tried.** Check removals too, and make each change conditional on the rules that were checked.
+**Fix.** The controller makes the same check as it stores any setting, and answers 409. That also covers a change of the replica label, on which the kinds depend. Settings that are past the limit already may still be changed, so that they can be mended.
 
-**Test.** The script of this name, which is expected to fail.
+**Not chosen.** Changes that name the version which they were checked against. Ten at once would each have to try up to ten times.
+
+**Cost.** A request with several selectors is still stored one by one, so it can stop partway with that 409.
+
+**Test.** `QueryApiTest.noChangeOfLookbacksLeavesTooManyKindsForAQuery`.

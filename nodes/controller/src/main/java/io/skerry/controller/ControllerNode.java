@@ -15,12 +15,14 @@ import io.skerry.controller.process.ControllerContext;
 import io.skerry.controller.process.ControllerLink;
 import io.skerry.controller.process.ControllerSettings;
 import io.skerry.controller.process.Liveness;
+import io.skerry.controller.process.SettingsCheck;
 import io.skerry.controller.process.StoreAccess;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.state.ControlState;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.LogClient;
 import io.skerry.logclient.RegionState;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +48,10 @@ public final class ControllerNode implements Node {
   private Duty duty;
 
   public ControllerNode(NodeContext context, ControllerSettings settings) {
+    this(context, settings, _ -> Optional.empty());
+  }
+
+  public ControllerNode(NodeContext context, ControllerSettings settings, SettingsCheck check) {
     Ticks ticks = new Ticks();
     var store = new StoreMonitor(context);
     var log = new LogClient(context);
@@ -60,7 +66,8 @@ public final class ControllerNode implements Node {
             ticks,
             liveness,
             new StoreAccess(context.self().id(), store, link, ticks),
-            new Certificates(context, liveness));
+            new Certificates(context, liveness),
+            check);
     activeGauge =
         context.metrics().gauge("skerry_controller_active", "1 on the active controller, else 0");
     duty = new Standby(around, state, false, new StreamEvents(), this::activate);

@@ -16,11 +16,16 @@ import io.skerry.testkit.Installed;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -269,6 +274,41 @@ class QueryApiTest {
     }
     assertThat(data(late).get("result")).isEmpty();
     assertThat(cluster.client().get("/admin/lookback").get("rules")).isEmpty();
+  }
+
+  /** The controller judges each, as only it sees those that are made beside it. */
+  @Test
+  void noChangeOfLookbacksLeavesTooManyKindsForAQuery() throws Exception {
+    String wide = "{kind='meter'}";
+    List<String> narrow =
+        IntStream.range(0, 10)
+            .mapToObj(n -> "{kind='meter',vendor=~'%d.*',model=~'%d.*'}".formatted(n, n))
+            .toList();
+    try {
+      assertThat(changeLookback(wide, "period=1h")).isEqualTo(200);
+      narrow.forEach(rule -> assertThat(changeLookback(rule, "period=20m")).isEqualTo(200));
+      assertThat(changeLookback(wide, "remove=true")).isEqualTo(409);
+      assertThat(data("query?query=count(meter_kw)&time=" + T0).get("result")).hasSize(1);
+
+      narrow.forEach(rule -> changeLookback(rule, "remove=true"));
+      assertThat(changeLookback(wide, "remove=true")).isEqualTo(200);
+      try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        narrow.forEach(rule -> threads.execute(() -> changeLookback(rule, "period=20m")));
+      }
+      assertThat(data("query?query=count(meter_kw)&time=" + T0).get("result")).hasSize(1);
+    } finally {
+      narrow.forEach(rule -> changeLookback(rule, "remove=true"));
+      changeLookback(wide, "remove=true");
+    }
+  }
+
+  private static int changeLookback(String selector, String change) {
+    try {
+      String match = URLEncoder.encode(selector, StandardCharsets.UTF_8);
+      return send("POST", "/admin/lookback?" + change + "&match=" + match).statusCode();
+    } catch (Exception e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   @Test

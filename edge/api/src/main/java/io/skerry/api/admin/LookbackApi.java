@@ -4,7 +4,6 @@ import io.skerry.api.read.Lookback;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.replicas.Replicas;
-import io.skerry.promql.model.QueryException;
 import io.skerry.promql.syntax.Durations;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
@@ -12,14 +11,13 @@ import io.skerry.series.retention.Selector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** What {@code /admin/lookback} shows, and the changes that its parameters ask for. */
 final class LookbackApi {
   static final String PATH = "/admin/lookback";
-
-  private static final int RULES_MAX = 64;
 
   record State(long lookbackMs, List<RuleView> rules) {}
 
@@ -89,13 +87,9 @@ final class LookbackApi {
       after = after.with(setting, rule);
       changes.add(AdminRequest.Configure.of(setting, rule));
     }
-    if (Lookback.rulesIn(after).size() > RULES_MAX) {
-      throw new HttpException(400, "there can be " + RULES_MAX + " lookbacks for selectors");
-    }
-    try {
-      Lookback.of(after).divide(List.of(), replicaLabel);
-    } catch (QueryException tooMany) {
-      throw new HttpException(400, "nothing was changed, since " + tooMany.getMessage());
+    Optional<String> objection = Lookback.objection(after);
+    if (objection.isPresent()) {
+      throw new HttpException(400, "nothing was changed, since " + objection.get());
     }
     return changes;
   }

@@ -2,12 +2,15 @@ package io.skerry.api.read;
 
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.Setting;
+import io.skerry.gateway.replicas.Replicas;
+import io.skerry.promql.model.QueryException;
 import io.skerry.promql.plan.Lookbacks;
 import io.skerry.promql.plan.Planner;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.Selector;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** How far back an instant selector looks for a series' latest point, unless a query says. */
@@ -31,6 +34,8 @@ public final class Lookback {
 
   private static final Duration MAX = Duration.ofDays(366);
 
+  private static final int RULES_MAX = 64;
+
   private Lookback() {}
 
   /** In the order of their selectors. */
@@ -48,6 +53,19 @@ public final class Lookback {
         rulesIn(settings).stream()
             .map(rule -> new Lookbacks.Rule(rule.selector.compile().matchers(), rule.millis))
             .toList());
+  }
+
+  /** Why queries could not use these lookbacks, if that is so. */
+  public static Optional<String> objection(ClusterSettings settings) {
+    if (rulesIn(settings).size() > RULES_MAX) {
+      return Optional.of("there can be " + RULES_MAX + " lookbacks for selectors");
+    }
+    try {
+      of(settings).divide(List.of(), settings.get(Replicas.LABEL));
+      return Optional.empty();
+    } catch (QueryException tooMany) {
+      return Optional.of(tooMany.getMessage());
+    }
   }
 
   /** The shortest that any series of a metric can have. */

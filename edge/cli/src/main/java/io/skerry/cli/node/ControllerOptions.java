@@ -1,5 +1,6 @@
 package io.skerry.cli.node;
 
+import io.skerry.api.read.Lookback;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Role;
 import io.skerry.cli.options.OnOff;
@@ -87,6 +88,6 @@ public final class ControllerOptions implements RoleOptions {
             .withFailureTimeout(failureTimeout.duration())
             .withReplaceLogAfter(replaceLogAfter.duration())
             .withMoveCooldown(moveCooldown.duration());
-    return new Built(new ControllerNode(context, settings), List.of());
+    return new Built(new ControllerNode(context, settings, Lookback::objection), List.of());
   }
 }

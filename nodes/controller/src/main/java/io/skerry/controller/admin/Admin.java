@@ -5,6 +5,7 @@ import static io.skerry.controller.cluster.Refusals.unknown;
 import static io.skerry.controller.cluster.Refusals.unknownRegion;
 import static java.util.stream.Collectors.joining;
 
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
@@ -31,6 +32,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +95,15 @@ public final class Admin {
   private boolean isController(Address address) {
     return roster.withRole(Role.CONTROLLER).stream()
         .anyMatch(node -> node.address().equals(address));
+  }
+
+  /** Settings that are unusable already may need several changes to be mended. */
+  private ClusterSettings checked(ClusterSettings before, ClusterSettings after) {
+    Optional<String> objection = around.settingsCheck().objection(after);
+    if (objection.isPresent() && around.settingsCheck().objection(before).isEmpty()) {
+      throw new SettingsKeeper.Refusal("the change was not made, since " + objection.get());
+    }
+    return after;
   }
 
   public void onCall(Address gateway, ControlMessage.Call call) {
@@ -173,9 +184,10 @@ public final class Admin {
       case AdminRequest.Forget(String node) -> forget(id, node);
       case AdminRequest.Configure(String name, byte[] value) ->
           settings.storeAndSpread(
-              call, old -> old.withCoded(name, value), reply -> answer(id, reply));
+              call, old -> checked(old, old.withCoded(name, value)), reply -> answer(id, reply));
       case AdminRequest.Unset(String name) ->
-          settings.storeAndSpread(call, old -> old.without(name), reply -> answer(id, reply));
+          settings.storeAndSpread(
+              call, old -> checked(old, old.without(name)), reply -> answer(id, reply));
       case AdminRequest.ChangeRetention change -> {
         if (!retention.change(call, change, reply -> answer(id, reply))) {
           // This controller has only just taken over. The gateway will ask again.

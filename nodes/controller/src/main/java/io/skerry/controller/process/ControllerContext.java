@@ -15,7 +15,8 @@ public record ControllerContext(
     Ticks ticks,
     Liveness liveness,
     StoreAccess storeAccess,
-    Certificates certificates) {
+    Certificates certificates,
+    SettingsCheck settingsCheck) {
 
   public Loop loop() {
     return context.loop();
