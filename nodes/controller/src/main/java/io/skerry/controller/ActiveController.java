@@ -48,6 +48,7 @@ import io.skerry.controller.state.ControlState;
 import io.skerry.controller.state.StateWriter;
 import io.skerry.controller.topics.TopicKeeper;
 import io.skerry.logclient.Log;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -63,6 +64,9 @@ final class ActiveController implements ControllerNode.Duty {
    * so one that can commit steps in.
    */
   private static final int STUCK_TICKS = 3 * Ticks.PER_SECOND;
+
+  /** More would keep it from answering heartbeats, and a standby would take over. */
+  private static final int REGIONS_PER_TURN = 2_000;
 
   private final ControllerContext around;
   private final StateWriter writer;
@@ -437,8 +441,10 @@ final class ActiveController implements ControllerNode.Duty {
     if (stopped) {
       return;
     }
-    for (Region region : regions.takeDirty()) {
+    List<Region> changed = regions.takeDirty(REGIONS_PER_TURN);
+    for (Region region : changed) {
       regionVisits.increment();
+      regionKeeper.recovery().review(region);
       if (region.retired) {
         moves.cancel(region);
         quarantine.forget(region);
@@ -454,6 +460,11 @@ final class ActiveController implements ControllerNode.Duty {
       }
       dispatcher.refresh(region);
       views.onChange(region);
+    }
+    if (changed.size() == REGIONS_PER_TURN) {
+      actScheduled = true;
+      around.loop().after(Duration.ZERO, this::act);
+      return;
     }
     drainer.pump(this::placer);
     moveQueue.pump();

@@ -58,6 +58,27 @@ class ScaleTest {
     assertThat(calmCost(30_000)).isEqualTo(calmCost(3_000));
   }
 
+  @Test
+  void aNodeIsGivenAtMostAThousandOrdersAtOnce() {
+    var few = new ModelCluster(1, SimWorld.spec(15_000, 3, 3), ControllerSettings.defaults(), 1);
+    few.addStorage(3);
+    few.awaitServed(30_000);
+    few.run(2_000);
+    int[] largest = {0};
+    few.world
+        .network()
+        .addFilter(
+            (_, to, message) -> {
+              if (to.startsWith("s") && message instanceof ControlMessage.Update update) {
+                largest[0] = Math.max(largest[0], update.delta().facts().size());
+              }
+              return true;
+            });
+    few.world.host("s1").kill();
+    few.awaitServed(1_500);
+    assertThat(largest[0]).isBetween(1, 1_000);
+  }
+
   /** Messages, and regions that the storage nodes' links read, in ten seconds. */
   private static List<Long> calmCost(int regions) {
     var calm = new ModelCluster(1, SimWorld.spec(regions, 3, 3), ControllerSettings.defaults(), 1);

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Member {
   /** One process of the node, from the moment that it took up a session. */
   public static final class Incarnation {
+    /** A node obeys a delta in one turn, in which it sends no heartbeat and takes no write. */
+    private static final int ORDERS_UNDER_WAY = 1_000;
+
     public final long id;
     public final Session session;
     public final Feed orders = new Feed();
@@ -45,7 +48,7 @@ public final class Member {
     public Incarnation(long id, Session session, @Nullable Feed shared) {
       this.id = id;
       this.session = session;
-      cursor = new FeedCursor(shared == null ? orders : shared);
+      cursor = shared == null ? new FeedCursor(orders, ORDERS_UNDER_WAY) : new FeedCursor(shared);
     }
 
     /** Whether a storage node has said what it holds. Until then it gets no orders. */

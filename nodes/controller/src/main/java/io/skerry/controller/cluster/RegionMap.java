@@ -177,8 +177,8 @@ public final class RegionMap {
     ids.forEach(id -> touch(get(id)));
   }
 
-  public List<Region> takeDirty() {
-    List<Region> taken = List.copyOf(dirty);
+  public List<Region> takeDirty(int limit) {
+    List<Region> taken = dirty.stream().limit(limit).toList();
     taken.forEach(dirty::remove);
     return taken;
   }

@@ -45,14 +45,12 @@ public final class BusyGateways {
     Map<Member, Integer> before = secondsLate;
     secondsLate = new HashMap<>();
     for (Member gateway : gateways) {
-      boolean starved = around.liveness().starved(gateway.id());
-      if (room && starved && isLate(gateway)) {
-        secondsLate.put(gateway, before.getOrDefault(gateway, 0) + 1);
-      } else if (room && starved && gateway.writeWaitMicros == 0) {
-        // It may be so slow that no write ended in this second.
-        secondsLate.put(gateway, before.getOrDefault(gateway, 0));
-      }
-      if (secondsLate.getOrDefault(gateway, 0) >= SECONDS_LATE && now >= fullUntil) {
+      // It may be so slow that no write ends in some seconds.
+      boolean prompt = gateway.writeWaitMicros > 0 && !isLate(gateway);
+      boolean starving = isLate(gateway) && around.liveness().starved(gateway.id());
+      int seconds = prompt ? 0 : before.getOrDefault(gateway, 0) + (starving && room ? 1 : 0);
+      secondsLate.put(gateway, seconds);
+      if (seconds >= SECONDS_LATE && starving && room && now >= fullUntil) {
         setAside(gateway, now);
         secondsLate.remove(gateway);
       } else if (gateway.pace.slow() && (needed || gateway.pace.rested(now))) {

@@ -5,7 +5,9 @@ import io.skerry.controller.cluster.Region;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.process.Ticks;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 
 /**
  * The regions that have failed over, and that their heirs have yet to replay. The heirs' machines
@@ -24,7 +26,7 @@ public final class Recovery {
 
   private final Ticks ticks;
   private final Roster roster;
-  private final Map<Region, Replay> replays = new HashMap<>();
+  private final SequencedMap<Region, Replay> replays = new LinkedHashMap<>();
   private final Map<Member, Integer> counts = new HashMap<>();
 
   Recovery(Ticks ticks, Roster roster) {
@@ -33,11 +35,23 @@ public final class Recovery {
   }
 
   void add(Region region, Member heir) {
-    Replay earlier = replays.put(region, new Replay(heir, ticks.now()));
-    if (earlier != null) {
-      counts.merge(earlier.heir, -1, Integer::sum);
-    }
+    end(region);
+    replays.put(region, new Replay(heir, ticks.now()));
     counts.merge(heir, 1, Integer::sum);
+  }
+
+  /** Call for each region that has changed. */
+  public void review(Region region) {
+    if (replays.containsKey(region) && (region.retired || heir(region).hasReplayed(region.id))) {
+      end(region);
+    }
+  }
+
+  private void end(Region region) {
+    Replay replay = replays.remove(region);
+    if (replay != null) {
+      counts.computeIfPresent(replay.heir, (_, count) -> count == 1 ? null : count - 1);
+    }
   }
 
   /**
@@ -51,17 +65,9 @@ public final class Recovery {
   }
 
   void tick() {
-    replays
-        .entrySet()
-        .removeIf(
-            entry -> {
-              Region region = entry.getKey();
-              return region.retired
-                  || ticks.since(entry.getValue().beganAt) > LONGEST_TICKS
-                  || heir(region).hasReplayed(region.id);
-            });
-    counts.clear();
-    replays.values().forEach(replay -> counts.merge(replay.heir, 1, Integer::sum));
+    while (underWay() && ticks.since(replays.firstEntry().getValue().beganAt) > LONGEST_TICKS) {
+      end(replays.firstEntry().getKey());
+    }
   }
 
   public boolean underWay() {
@@ -70,11 +76,8 @@ public final class Recovery {
 
   /** Whether any node on this one's machine is replaying such a region. */
   public boolean burdens(Member node) {
-    return counts.entrySet().stream()
-        .anyMatch(
-            heir ->
-                heir.getValue() > 0
-                    && heir.getKey().address().host().equals(node.address().host()));
+    return counts.keySet().stream()
+        .anyMatch(heir -> heir.address().host().equals(node.address().host()));
   }
 
   private Member heir(Region region) {

@@ -72,6 +72,7 @@ public final class PeerCopies {
       round.removeIf(region -> region.known().owner().address().equals(silent));
       nextRegion();
     } else if (transfer == null && quietNanos > ROUND_NANOS) {
+      askedNanos = services.loop().nowNanos();
       regions.all().stream().filter(this::wantsCopies).forEach(round::add);
       nextRegion();
     }

@@ -46,15 +46,20 @@ public final class Feed {
     return entry == null ? null : entry.fact;
   }
 
-  public Delta since(long base) {
-    List<Fact> facts = new ArrayList<>();
+  /** The oldest changes after a version. The first delta is whole, since it replaces all. */
+  public Delta since(long base, int limit) {
+    List<Entry> changes = new ArrayList<>();
     for (Entry entry : entries.sequencedValues().reversed()) {
       if (entry.version <= base) {
         break;
       }
-      facts.add(entry.fact);
+      changes.add(entry);
     }
-    return new Delta(base, version, facts);
+    int skipped = base == 0 ? 0 : Math.max(0, changes.size() - limit);
+    return new Delta(
+        base,
+        skipped == 0 ? version : changes.get(skipped).version,
+        changes.stream().skip(skipped).map(Entry::fact).toList());
   }
 
   /** Forgets blank facts that the feed's only receiver has seen. */

@@ -7,6 +7,7 @@ public final class FeedCursor {
   private static final int MAX_PATIENCE = 16;
 
   private final Feed feed;
+  private final int window;
   private long sent;
   private long highestSent;
   private long received;
@@ -15,23 +16,30 @@ public final class FeedCursor {
   private int patience = 1;
 
   public FeedCursor(Feed feed) {
+    this(feed, Integer.MAX_VALUE);
+  }
+
+  /** Sends no more while so many changes are unacknowledged, nor more in one delta. */
+  public FeedCursor(Feed feed, int window) {
     this.feed = feed;
+    this.window = window;
   }
 
   /** What has not been sent, which now counts as sent. */
   public Optional<Delta> next() {
-    if (sent == feed.version()) {
+    if (sent == feed.version() || sent - received >= window) {
       return Optional.empty();
     }
-    Delta delta = feed.since(sent);
+    Delta delta = feed.since(sent, window);
     sent = delta.version();
-    highestSent = sent;
+    highestSent = Math.max(highestSent, sent);
     return Optional.of(delta);
   }
 
   public void acknowledge(long version) {
     if (version > received) {
       received = version;
+      sent = Math.max(sent, received);
       stalledBeats = 0;
       patience = 1;
     }

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class FeedTest {
   private final Feed feed = new Feed();
-  private final FeedCursor cursor = new FeedCursor(feed);
+  private final FeedCursor cursor = new FeedCursor(feed, 3);
   private final Map<Integer, Fact> copy = new HashMap<>();
   private long have;
 
@@ -48,7 +48,7 @@ class FeedTest {
       cursor.next().ifPresent(this::receive);
     }
     assertThat(copy).isEqualTo(truth);
-    assertThat(feed.since(0).facts()).containsExactlyInAnyOrderElementsOf(truth.values());
+    assertThat(feed.since(0, 1).facts()).containsExactlyInAnyOrderElementsOf(truth.values());
   }
 
   @Test
@@ -58,7 +58,7 @@ class FeedTest {
     feed.put(new RegionOrder.Follow(3));
     feed.put(new RegionOrder.Lead(7, 1, Optional.empty()));
     feed.put(new RegionOrder.Drop(7));
-    assertThat(feed.since(version).facts()).containsExactly(new RegionOrder.Drop(7));
+    assertThat(feed.since(version, 10).facts()).containsExactly(new RegionOrder.Drop(7));
   }
 
   private void heartbeat() {
