@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class BatchQueue {
   private static final int KEPT_BYTES = 256 << 10;
 
-  /** Writers apply all that they hear of at once. This much holds up the loop for a millisecond. */
-  private static final int BYTES_PER_ANSWER = 96 << 10;
+  /**
+   * Writers apply all that they hear of at once, and this much holds up the loop for 2 to 3 ms.
+   * Each answer also costs the cache misses of every region: see journal/fewer-answers.md.
+   */
+  private static final int BYTES_PER_ANSWER = 256 << 10;
 
   /** This much is worth a message, so it does not wait for the rest of a busy loop's turn. */
   private static final int LARGE_BYTES = 8 << 10;
@@ -45,6 +48,9 @@ final class BatchQueue {
     /** For each record. */
     final Writer[] writers;
 
+    /** Where each begins among the runs. */
+    final int[] starts;
+
     final long sealedNanos;
 
     /** From when the lack of an answer counts as a delay. */
@@ -53,12 +59,24 @@ final class BatchQueue {
     boolean committed;
     boolean receiptsSent;
 
-    Batch(long id, Slice runs, Writer[] writers, long sealedNanos) {
+    Batch(long id, Slice runs, Writer[] writers, int[] starts, long sealedNanos) {
       this.id = id;
       this.runs = runs;
       this.writers = writers;
+      this.starts = starts;
       this.sealedNanos = sealedNanos;
       dueNanos = sealedNanos + LAZY_NANOS;
+    }
+
+    /** A read mostly waits for one region, so the others' records are not even looked at. */
+    void offerConfirmed(AppendRecords cursor) {
+      for (int record = 0; record < writers.length; record++) {
+        if (writers[record].awaitsConfirmed()) {
+          cursor.reset(runs.slice(starts[record], runs.length() - starts[record]));
+          var _ = cursor.next();
+          writers[record].onUnanswered(cursor);
+        }
+      }
     }
 
     void forEachRecord(BiConsumer<Writer, AppendRecords> action) {
@@ -83,6 +101,7 @@ final class BatchQueue {
   // The batch that is being filled, and its last run.
   private ByteWriter runs = new ByteWriter();
   private Writer[] writers = new Writer[16];
+  private int[] starts = new int[writers.length];
   private int records;
   private boolean answerWanted;
   private @Nullable Recipient runRecipient;
@@ -120,7 +139,9 @@ final class BatchQueue {
     }
     if (records == writers.length) {
       writers = Arrays.copyOf(writers, 2 * records);
+      starts = Arrays.copyOf(starts, writers.length);
     }
+    starts[records] = runs.size();
     writers[records++] = writer;
     AppendRecords.write(runs, writer.region(), writer.epoch(), sequence, entry);
     if (runs.size() >= SendWindow.MESSAGE_BYTES) {
@@ -156,6 +177,7 @@ final class BatchQueue {
             nodes.nextRequestId(),
             Slice.of(runs.toArray()),
             Arrays.copyOf(writers, records),
+            Arrays.copyOf(starts, records),
             loop.nowNanos()));
     if (answerWanted) {
       expectAnswers();
@@ -217,13 +239,10 @@ final class BatchQueue {
       loop.atTurnEnd(
           () -> {
             offering = false;
-            forEachSent(Writer::onUnanswered);
+            AppendRecords cursor = new AppendRecords();
+            sent.forEach(batch -> batch.offerConfirmed(cursor));
           });
     }
-  }
-
-  private void forEachSent(BiConsumer<Writer, AppendRecords> action) {
-    sent.forEach(batch -> batch.forEachRecord(action));
   }
 
   private void expectAnswers() {
@@ -335,7 +354,10 @@ final class BatchQueue {
     topics.clear();
     sent.addAll(unsent);
     unsent.clear();
-    forEachSent((writer, record) -> writer.appendAgain(record.sequence(), record.entry()));
+    for (Batch batch : sent) {
+      batch.forEachRecord(
+          (writer, record) -> writer.appendAgain(record.sequence(), record.entry()));
+    }
     sent.clear();
     window.rewind();
   }

@@ -47,7 +47,7 @@ public sealed interface LogMessage {
    * stores them all, and otherwise with {@link Spill}.
    *
    * @param runs read by {@link BatchRuns}
-   * @param hurry as if a {@link Hurry} followed
+   * @param hurry whether to answer for it, and for the earlier ones, as soon as it is committed
    */
   @Tag(8)
   record Batch(long id, Slice runs, boolean hurry) implements LogMessage {}

@@ -90,11 +90,14 @@ final class Writer implements Log.RegionWriter {
     }
   }
 
-  /** Shown an entry that the log has yet to answer for. */
+  /** Whether the log has confirmed entries of which the listener has not heard. */
+  boolean awaitsConfirmed() {
+    return committedSequence < confirmedSequence;
+  }
+
+  /** Shown an entry that the log has yet to answer for, while it {@link #awaitsConfirmed}. */
   void onUnanswered(AppendRecords record) {
-    if (listener != null
-        && committedSequence < confirmedSequence
-        && record.sequence() == committedSequence + 1) {
+    if (listener != null && record.sequence() == committedSequence + 1) {
       listener.onConfirmed(++committedSequence, record.entry());
     }
   }

@@ -181,11 +181,15 @@ public final class Clients implements Network.Channel<LogMessage> {
     receipts = context.network().open(Receipts.PROTOCOL, (_, _) -> {});
   }
 
-  /** What was held back goes first, so that a client hears of its entries in order. */
+  /**
+   * What was held back goes first, so that a client hears of its entries in order. The frequent
+   * messages that tell of none overtake it. A reader applies only the entries that it needs.
+   */
   @Override
   public void send(Address to, LogMessage message) {
     Appender client = appenders.get(to);
-    if (client != null) {
+    if (client != null
+        && !(message instanceof LogMessage.Confirmed || message instanceof LogMessage.Headroom)) {
       tell(client);
     }
     channel.send(to, message);
@@ -196,7 +200,8 @@ public final class Clients implements Network.Channel<LogMessage> {
     client.heardNanos = loop.nowNanos();
     OpenBatch open = new OpenBatch(client, batch.id());
     if (batch.hurry()) {
-      hurry(from);
+      // One answer serves it and the earlier ones, since each has the client visit all its regions.
+      client.hurried = client.arrived;
     } else if (client.heardNanos - client.untoldSinceNanos >= DELAY_NANOS * 9 / 10) {
       // The client has just run, so its caches are warm.
       tell(client);

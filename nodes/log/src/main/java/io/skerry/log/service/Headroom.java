@@ -49,7 +49,9 @@ final class Headroom {
       shareBytes = toldBytes / Math.max(1, Math.max(owners.size(), clients.appenders()));
       // Admission stops when the spare room is down to one reserve.
       long usableBytes = leader.spareBytesOnQuorum() - host.store().room().reserveBytes();
-      crowding = replica.log().regionsOver(Math.max(0, usableBytes));
+      // A look at every region's extents took a twentieth of a leader's loop.
+      boolean anyMay = host.store().retainedBytes(replica.log().topic()) > usableBytes;
+      crowding = anyMay ? replica.log().regionsOver(Math.max(0, usableBytes)) : List.of();
       owners.forEach(this::tell);
     }
   }
