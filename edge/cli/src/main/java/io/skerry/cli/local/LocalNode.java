@@ -69,7 +69,7 @@ record LocalNode(
         up.training && id.equals(id(options.role(), 1))
             ? JvmOptions.forTraining(recording(directory))
             : up.warmsUp() && options.role() != Role.CONTROLLER
-                ? cache.warmingOptions(options.role())
+                ? cache.waitingOptions(options.role())
                 : cache.options(options.role()));
     ProcessBuilder builder =
         new ProcessBuilder(launch)

@@ -39,14 +39,14 @@ public final class TrainCommand implements Callable<Integer> {
       names = "--duration",
       paramLabel = "TIME",
       description = "How long to write and read (default: ${DEFAULT-VALUE}).")
-  TimeSpan duration = new TimeSpan(Duration.ofSeconds(20));
+  TimeSpan duration = new TimeSpan(Duration.ofSeconds(30));
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     AotCache cache = new AotCache(AotCache.ownJar());
     Path work = Files.createTempDirectory(Files.createDirectories(cache.directory()), "training");
     try {
-      System.err.println("skerry: training the JVM's caches, which takes about half a minute");
+      System.err.println("skerry: training the JVM's caches, which takes about a minute");
       UpOptions options = new UpOptions();
       Settings.registerTypes(new CommandLine(options)).parseArgs(CLUSTER.split(" ", -1));
       options.directory = work;
@@ -67,7 +67,6 @@ public final class TrainCommand implements Callable<Integer> {
               "--cluster=" + options.directory,
               "--scale=0.04",
               "--slice",
-              "--cold",
               "--check-sites=2",
               "--warmup=0s",
               "--duration=" + Math.max(1, duration.duration().toSeconds()) + "s");

@@ -48,6 +48,7 @@ public final class AotCache {
       Files.delete(old);
     }
     Files.write(classList(role), classes);
+    Files.writeString(directives(), WarmUp.DIRECTIVES);
     Files.move(made, pathOf(role, made), StandardCopyOption.ATOMIC_MOVE);
   }
 
@@ -68,6 +69,19 @@ public final class AotCache {
       warming.addAll(WarmUp.compilingOptions(classList(role)));
     }
     return warming;
+  }
+
+  /** The same, for one that waits for the compilers before it starts any other work. */
+  public List<String> waitingOptions(Role role) throws IOException {
+    List<String> waiting = new ArrayList<>(warmingOptions(role));
+    if (!waiting.isEmpty()) {
+      waiting.add("-XX:CompilerDirectivesFile=" + directives());
+    }
+    return waiting;
+  }
+
+  private Path directives() {
+    return directory().resolve("warm-up.directives");
   }
 
   private Path classList(Role role) {

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,12 @@ public final class WarmUp {
   /** The names of hidden classes have a plus sign. */
   private static final Pattern INITIALIZED =
       Pattern.compile("Initializing '([\\w/$]+)'.* by thread \"(.*)\"");
+
+  /**
+   * The JVM does not queue a trained method for the optimizing compiler while it waits for the
+   * first one, and so would leave a fifth of them for the load. With this, none is ever waiting.
+   */
+  static final String DIRECTIVES = "[{match: \"*.*\", c1: {BackgroundCompilation: false}}]\n";
 
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final int POLLS_MAX = 180;
@@ -81,9 +89,24 @@ public final class WarmUp {
     }
     if (crowded) {
       awaitCompilers(POLLS_MAX, () -> true);
+      dropDirectives();
       LOG.info(DONE);
     }
     pages.ifPresent(all -> all.keepAhead(role.growthBytes() > 0 ? role.fullHeapBytes() : 0));
+  }
+
+  /** From now on no thread may wait for a compiler. */
+  static void dropDirectives() {
+    try {
+      ManagementFactory.getPlatformMBeanServer()
+          .invoke(
+              new ObjectName("com.sun.management:type=DiagnosticCommand"),
+              "compilerDirectivesClear",
+              null,
+              null);
+    } catch (JMException failure) {
+      throw new IllegalStateException("the JVM did not drop its compiler directives", failure);
+    }
   }
 
   /** Fills the first heap with garbage. A page's first use would otherwise stall a collection. */
