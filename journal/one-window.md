@@ -44,7 +44,7 @@ At 50 and 200 ms with no limit, 1,000 reads took seven or eight round trips, and
 ## What it costs
 
 - After an idle time, 64 fetches take three round trips in place of one. The calm day was not measured again.
-- A store that takes over 5 s for every call gets about three calls at once from a process, even if it could serve more. That [stalls a failover](bugs/very_slow_store_stalls_failover.md).
+- A store that takes over 5 s for every call is used in full only after two round trips, once [its delay has proved to be no queue](bugs/very_slow_store_stalls_failover.md).
 - A large upload that hangs is given up after as much as 75 s, where its first attempt ended after 15.
 - A read that needs the very range that a queued prefetch has asked for waits at the prefetch's rank.
 
@@ -60,5 +60,3 @@ It found `S3ProcessTest`'s stalled upload as strict as before: the same stall, t
 - `UploadWindow`, and the limits of `TableLoads`, `CacheWarmer` and `CopyThreads`, remain. They also bound the heap, and hold the order among regions. A simulated job runs in one instant, so it cannot wait for a turn, and simulated clusters would have no pacing without them. First let it wait.
 - The window sees the store's delay, and not the cores. A backlog that a fast store takes at once still competes with writes for them.
 - A broken download starts again from its first byte, and a table whose load fails asks for all its segments again.
-- A topic still lists every manifest before it has a leader.
-- `SimStore.setCapacity` exists, but no seeded scenario uses it, and the fault suite has no bounded store.

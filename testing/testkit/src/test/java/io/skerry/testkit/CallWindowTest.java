@@ -145,6 +145,14 @@ class CallWindowTest {
     assertThat(client.smallest == CallWindow.USUAL).isEqualTo(millis < 1000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"6", "9", "14"})
+  void aStoreThatIsVerySlowAndHasNoQueueIsSoonUsedInFull(int seconds) {
+    world.store().setLatency(Duration.ofSeconds(seconds));
+    clients(1).getFirst().get(1000, StoreNeed.READ, "file");
+    assertThat(secondsUntilAnswered(StoreNeed.READ)).isLessThan(12 * seconds);
+  }
+
   @Test
   void callsThatHangByThemselvesStopNoOthers() {
     world.store().delayGets("hung"::equals, Duration.ofMinutes(10));

@@ -24,7 +24,10 @@ public final class CallWindow {
   private static final int MAX = 256;
   private static final long SECOND = 1_000_000_000L;
 
-  /** A delay under the first is never taken for a queue, and one over the second always is. */
+  /**
+   * A delay under the first is never taken for a queue, and one over the second always is, unless
+   * it proves a {@link StubbornDelay}.
+   */
   private static final long QUICK_NANOS = SECOND;
 
   private static final long SLOW_NANOS = 5 * SECOND;
@@ -60,8 +63,15 @@ public final class CallWindow {
           distanceNanos = Math.min(delayNanos, distanceNanos + (delayNanos - distanceNanos) / 2);
         }
       }
+      if (!isOvertaken() && stubborn.onEnded(delayNanos, number, nowNanos)) {
+        distanceNanos = delayNanos;
+        shrunkNanos = nowNanos - WARY_NANOS;
+      }
       if (delayNanos > tolerableNanos()) {
-        onTimedOut(delayNanos, nowNanos);
+        if (delayNanos > SLOW_NANOS && !isOvertaken()) {
+          stubborn.suspect(delayNanos, turns, nowNanos);
+        }
+        shrinkFor(delayNanos, nowNanos);
         return;
       }
       latestQuick = Math.max(latestQuick, number);
@@ -70,6 +80,13 @@ public final class CallWindow {
     }
 
     public void onTimedOut(long delayNanos, long nowNanos) {
+      if (!isOvertaken()) {
+        stubborn.onTimedOut();
+      }
+      shrinkFor(delayNanos, nowNanos);
+    }
+
+    private void shrinkFor(long delayNanos, long nowNanos) {
       if (!isOvertaken()) {
         shrinkTo(sizeAtStart * Math.min(0.5, (double) tolerableNanos() / delayNanos), nowNanos);
       }
@@ -112,6 +129,7 @@ public final class CallWindow {
           .<SequencedSet<Call>>map(_ -> new LinkedHashSet<>())
           .toList();
   private final Set<Call> running = new LinkedHashSet<>();
+  private final StubbornDelay stubborn;
   private double size = USUAL;
   private long turns;
   private long latestQuick;
@@ -127,6 +145,7 @@ public final class CallWindow {
   private int excused;
 
   public CallWindow(long nowNanos) {
+    stubborn = new StubbornDelay(nowNanos);
     turnNanos = nowNanos;
     excusingNanos = nowNanos;
     answeredNanos = nowNanos;
@@ -205,7 +224,8 @@ public final class CallWindow {
   }
 
   private long tolerableNanos() {
-    return Math.clamp(distanceNanos * 3 / 2, QUICK_NANOS, SLOW_NANOS);
+    return Math.max(
+        stubborn.tolerableNanos(), Math.clamp(distanceNanos * 3 / 2, QUICK_NANOS, SLOW_NANOS));
   }
 
   /** A size that is not in use is not known to be safe, so it drifts back to the usual one. */

@@ -90,6 +90,9 @@ public final class MeteredStore implements ObjectStore {
   public MeteredStore(ObjectStore store, long uploadBytesPerSecond, Metrics metrics) {
     this.store = store;
     this.uploadBytesPerSecond = uploadBytesPerSecond;
+    if (store instanceof S3Store s3) {
+      s3.turns().reportTo(metrics);
+    }
     puts = new Meter(metrics, "put");
     gets = new Meter(metrics, "get");
     lists = new Meter(metrics, "list");

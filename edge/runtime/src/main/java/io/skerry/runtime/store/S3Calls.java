@@ -116,6 +116,10 @@ final class S3Calls {
     forRetries = client(proxy);
   }
 
+  Turns turns() {
+    return turns;
+  }
+
   /** To follow the text of a failure, since a proxy's refusal looks like the service's own. */
   String noteOfProxy() {
     return proxy

@@ -145,6 +145,10 @@ public final class S3Store implements ObjectStore {
     call(key, () -> upload(key, putRequest(key), content));
   }
 
+  Turns turns() {
+    return calls.turns();
+  }
+
   @Override
   public LatePuts latePuts() {
     return latePuts;

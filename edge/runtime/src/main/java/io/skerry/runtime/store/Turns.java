@@ -3,6 +3,7 @@ package io.skerry.runtime.store;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.skerry.base.env.CallWindow;
+import io.skerry.base.env.Metrics;
 import io.skerry.base.env.StoreNeed;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -15,6 +16,13 @@ final class Turns {
   private static final Duration WAIT_MAX = Duration.ofMinutes(2);
 
   private final CallWindow window = new CallWindow(System.nanoTime());
+  private volatile Metrics.Durations waits = _ -> {};
+  private volatile Metrics.Gauge size = _ -> {};
+
+  void reportTo(Metrics metrics) {
+    waits = metrics.durations("skerry_store_turn_seconds", "Waits of calls to S3 for their turn");
+    size = metrics.gauge("skerry_store_window_calls", "Calls to S3 that may be out at once");
+  }
 
   /**
    * Waits with the need of this thread's job. The result must be ended through {@link #tell}.
@@ -37,6 +45,7 @@ final class Turns {
         }
         tell(window::admit);
       }
+      waits.recordNanos(System.nanoTime() - askedNanos);
       return call;
     } catch (InterruptedException _) {
       tell(call::leave);
@@ -48,6 +57,7 @@ final class Turns {
   /** Changes the window, given the time. */
   synchronized void tell(LongConsumer change) {
     change.accept(System.nanoTime());
+    size.set(window.size());
   }
 
   synchronized boolean isWary() {
