@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -31,6 +32,7 @@ public final class SimStore implements ObjectStore {
   private final TreeMap<String, byte[]> objects = new TreeMap<>();
   private final TreeMap<String, Link> links = new TreeMap<>();
   private StoreCapacity capacity = StoreCapacity.unlimited();
+  private Consumer<String> watcher = _ -> {};
   private double errorChance;
   private long callNanos;
   private Predicate<String> slowPuts = _ -> false;
@@ -54,6 +56,11 @@ public final class SimStore implements ObjectStore {
   /** Has all hosts' calls share a bounded rate. */
   public void setCapacity(StoreCapacity bounded) {
     capacity = bounded;
+  }
+
+  /** Tells of each call that a host makes, as in {@code GET a/b} or {@code LIST a/}. */
+  public void watch(Consumer<String> onCall) {
+    watcher = onCall;
   }
 
   /** Whether every call from a host fails. */
@@ -198,8 +205,9 @@ public final class SimStore implements ObjectStore {
       return latePuts;
     }
 
-    private void awaitService() throws IOException {
+    private void awaitService(String call) throws IOException {
       process.beforeBlockingCall();
+      watcher.accept(call);
       if (!link.cut) {
         process.prolongJob(
             capacity
@@ -209,15 +217,15 @@ public final class SimStore implements ObjectStore {
       process.addToJob(link.silent ? UPLOAD_DEADLINE_NANOS : callNanos);
     }
 
-    private void beforeRead() throws IOException {
-      awaitService();
+    private void beforeRead(String call) throws IOException {
+      awaitService(call);
       if (link.cut || world.chance(errorChance)) {
         throw new IOException("the simulated store failed");
       }
     }
 
-    private boolean change(boolean doomed, BooleanSupplier change) throws IOException {
-      awaitService();
+    private boolean change(String call, boolean doomed, BooleanSupplier change) throws IOException {
+      awaitService(call);
       if (!doomed && !link.cut && !world.chance(errorChance)) {
         return change.getAsBoolean();
       }
@@ -265,18 +273,19 @@ public final class SimStore implements ObjectStore {
       if (slowPuts.test(key)) {
         process.prolongJob(putDelay.toNanos());
       }
-      change(failingPuts.test(key), () -> objects.put(key, copy) == null);
+      change("PUT " + key, failingPuts.test(key), () -> objects.put(key, copy) == null);
     }
 
     @Override
     public boolean putIfAbsent(String key, Slice content) throws IOException {
       byte[] copy = content.toArray();
-      return change(failingPuts.test(key), () -> objects.putIfAbsent(key, copy) == null);
+      return change(
+          "PUT " + key, failingPuts.test(key), () -> objects.putIfAbsent(key, copy) == null);
     }
 
     @Override
     public void delete(String key) throws IOException {
-      change(false, () -> objects.remove(key) != null);
+      change("DELETE " + key, false, () -> objects.remove(key) != null);
     }
 
     /** Last first, since a caller may count on no order. */
@@ -292,7 +301,7 @@ public final class SimStore implements ObjectStore {
     }
 
     private void beforeGet(String key) throws IOException {
-      beforeRead();
+      beforeRead("GET " + key);
       if (failingGets.test(key)) {
         throw new IOException("the simulated store cannot read " + key);
       }
@@ -314,7 +323,7 @@ public final class SimStore implements ObjectStore {
 
     @Override
     public List<String> list(String prefix) throws IOException {
-      beforeRead();
+      beforeRead("LIST " + prefix);
       return SimStore.this.list(prefix);
     }
   }

@@ -8,6 +8,7 @@ import io.skerry.sim.cluster.SimCluster;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
+import io.skerry.testkit.StoreCapacity;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,6 +65,7 @@ public final class Chaos {
     world.network().heal();
     world.network().setFaults(SimNetwork.Faults.NONE);
     world.store().setErrorChance(0);
+    world.store().setCapacity(StoreCapacity.unlimited());
     world.setSlowJobChance(0);
     twins.forEach(SimHost::resume);
     for (SimHost host : world.hosts()) {
@@ -211,6 +213,17 @@ public final class Chaos {
         LOG.info("STORE ERRORS");
         world.store().setErrorChance(world.chance(0.3) ? 1 : random.nextDouble(0.5));
         afterOutage(() -> world.store().setErrorChance(0));
+      }
+      case TIGHT_STORE -> {
+        int rate = random.nextInt(20, 300);
+        LOG.info("TIGHT STORE {}", rate);
+        world
+            .store()
+            .setCapacity(
+                random.nextBoolean()
+                    ? StoreCapacity.queueing(rate)
+                    : StoreCapacity.refusing(rate, Duration.ofMillis(200)));
+        afterOutage(() -> world.store().setCapacity(StoreCapacity.unlimited()));
       }
       case BAD_STORE_LINK -> {
         LOG.info("BAD STORE LINK {}", host.id());

@@ -29,6 +29,8 @@ public enum Fault {
   FULL_DISK,
   CLOCK_JUMP,
   STORE_ERRORS,
+  /** The object store serves few calls a second, and queues or refuses the rest. */
+  TIGHT_STORE,
   /** A volume in the object store is deleted, or has a bit flipped. */
   DAMAGED_VOLUME,
   /** One host loses the object store, or reaches it through a slow link. */
