@@ -59,7 +59,7 @@ public final class LogNode implements Node {
     directory = new Directory(context, this::reconcile);
     peers = context.network().open(PeerMessage.PROTOCOL, new PeerInbox());
     clients = new Clients(context, context.network().open(LogMessage.PROTOCOL, new ClientInbox()));
-    replicas = new Replicas(clients);
+    replicas = new Replicas(clients, context.loop());
     replays = new Replays(context.metrics(), clients);
     batches = new Batches(context.cluster(), clients, replicas::topic);
     link = new LogLink(context, new Orders());

@@ -1,10 +1,12 @@
 package io.skerry.log;
 
 import io.skerry.base.cluster.RegionLayout;
+import io.skerry.base.env.Loop;
 import io.skerry.control.wire.TopicCommit;
 import io.skerry.log.members.StoredMembership;
 import io.skerry.log.raft.Host;
 import io.skerry.log.raft.Replica;
+import io.skerry.log.rollback.MarkTurns;
 import io.skerry.log.service.Clients;
 import io.skerry.log.service.Topic;
 import io.skerry.log.store.LogStore;
@@ -29,11 +31,13 @@ final class Replicas implements LogStore.Listener {
   private @Nullable Topic[] byId = {};
 
   private final Clients clients;
+  private final MarkTurns markTurns;
 
   /** The logs of another history. Their topics have no replica here until they are set aside. */
   private final Map<Integer, TopicLog> foreign = new TreeMap<>();
 
-  Replicas(Clients clients) {
+  Replicas(Clients clients, Loop loop) {
+    markTurns = new MarkTurns(loop, byTopic::size);
     this.clients = clients;
   }
 
@@ -107,7 +111,7 @@ final class Replicas implements LogStore.Listener {
         replica.onDirectoryRead();
       } else if (!foreign.containsKey(topic)
           && host.directory().membership(topic).members().contains(self)) {
-        Topic started = new Topic(host, host.store().open(topic), clients);
+        Topic started = new Topic(host, host.store().open(topic), clients, markTurns);
         byTopic.put(topic, started);
         byId = Arrays.copyOf(byId, Math.max(byId.length, topic + 1));
         byId[topic] = started;

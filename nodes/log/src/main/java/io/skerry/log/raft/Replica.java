@@ -490,7 +490,7 @@ public final class Replica {
   }
 
   /** This node's turn, from 0, in an order of the nodes that differs from topic to topic. */
-  int rankAmong(List<String> nodes) {
+  public int rankAmong(List<String> nodes) {
     return nodes.isEmpty() ? 0 : Math.floorMod(nodes.indexOf(id()) - log.topic(), nodes.size());
   }
 

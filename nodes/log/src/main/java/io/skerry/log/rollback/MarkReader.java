@@ -40,6 +40,7 @@ final class MarkReader {
 
   private final Replica replica;
   private final Consumer<Position> onWitnessed;
+  private final MarkTurns turns;
   private final RetriedJob job;
   private State state = new Unread();
   private long baselineEpoch;
@@ -47,7 +48,8 @@ final class MarkReader {
   private boolean failing;
 
   /** {@code onWitnessed} gets the commits that an earlier leader was found to lack. */
-  MarkReader(Replica replica, Consumer<Position> onWitnessed) {
+  MarkReader(Replica replica, MarkTurns turns, Consumer<Position> onWitnessed) {
+    this.turns = turns;
     this.replica = replica;
     this.onWitnessed = onWitnessed;
     job = new RetriedJob(replica.host().context().loop(), Loop.Pool.IO);
@@ -61,7 +63,7 @@ final class MarkReader {
 
   /** Keeps the mark, and reads it again later. Returns false if that was in hand already. */
   boolean readAgainLater() {
-    if (ticksUntilReading > 0 || job.isBusy()) {
+    if (ticksUntilReading > 0 || job.isBusy() || turns.isWaiting(replica)) {
       return false;
     }
     ticksUntilReading = TICKS_BETWEEN_READS;
@@ -77,7 +79,7 @@ final class MarkReader {
   void onReached() {
     Invariant.check(state instanceof Pending, "only a mark that was read can be reached");
     state = new Reached();
-    job.cancel();
+    cancel();
   }
 
   boolean informed() {
@@ -108,12 +110,22 @@ final class MarkReader {
 
   private void read() {
     ticksUntilReading = 0;
+    cancel();
+    awaitTurn();
+  }
+
+  private void cancel() {
     job.cancel();
-    attempt();
+    turns.leave(replica);
+  }
+
+  private void awaitTurn() {
+    turns.await(replica, this::attempt);
   }
 
   private void attempt() {
     if (replica.closed()) {
+      turns.leave(replica);
       return;
     }
     NodeContext context = replica.host().context();
@@ -132,12 +144,14 @@ final class MarkReader {
             LOG.warn("topic {} cannot list its manifests: {}", topic, failure.toString());
           }
           failing = true;
+          turns.leave(replica);
         },
-        this::attempt);
+        this::awaitTurn);
   }
 
   private void onRead(Reading result) {
     Invariant.check(!reached(), "a mark that was reached is not read again");
+    turns.leave(replica);
     failing = false;
     state = new Pending(result.mark);
     baselineEpoch = result.mark.baselineEpoch();

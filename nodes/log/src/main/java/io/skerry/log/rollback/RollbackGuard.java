@@ -63,10 +63,10 @@ public final class RollbackGuard implements Guard {
   private long advancedInTerm = -1;
   private String complaint = "";
 
-  public RollbackGuard(Replica replica, Network.Channel<LogMessage> clients) {
+  public RollbackGuard(Replica replica, Network.Channel<LogMessage> clients, MarkTurns turns) {
     this.replica = replica;
     witnesses = new Witnesses(replica, clients);
-    mark = new MarkReader(replica, witnesses::onCommitSeen);
+    mark = new MarkReader(replica, turns, witnesses::onCommitSeen);
     notes = ProgressNotes.ofEntries(replica);
     checkpointNotes = ProgressNotes.ofCheckpoints(replica);
     baselineAdvance = new BaselineAdvance(replica);

@@ -5,6 +5,7 @@ import io.skerry.base.env.Metrics;
 import io.skerry.log.members.Directory;
 import io.skerry.log.raft.Host;
 import io.skerry.log.raft.Replica;
+import io.skerry.log.rollback.MarkTurns;
 import io.skerry.log.rollback.RollbackGuard;
 import io.skerry.log.store.TopicLog;
 import io.skerry.logclient.LogMessage;
@@ -19,14 +20,14 @@ public final class Topic {
   private final Metrics.Counter fenced;
 
   /** Starts the replica. */
-  public Topic(Host host, TopicLog log, Clients clients) {
+  public Topic(Host host, TopicLog log, Clients clients, MarkTurns markTurns) {
     this.clients = clients;
     fenced =
         host.context()
             .metrics()
             .counter("skerry_log_fenced_total", "Appends and checkpoints refused for their epoch");
     replica = new Replica(host, log);
-    guard = new RollbackGuard(replica, clients);
+    guard = new RollbackGuard(replica, clients, markTurns);
     flushRequests = new FlushRequests(replica, clients);
     replica.start(guard, leader -> new Requests(this, leader));
   }
