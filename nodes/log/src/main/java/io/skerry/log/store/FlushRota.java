@@ -32,8 +32,11 @@ final class FlushRota {
 
   private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
-  /** A topic's regions are looked over each time that this share of the budget has filled. */
-  private static final double STEP = 0.005;
+  /**
+   * A topic's regions are looked over each time that this share of the budget has filled. Several
+   * then flush together, and one note of the checkpoints in the store covers them.
+   */
+  private static final double STEP = 0.025;
 
   /**
    * The fullest topic's bytes from some file on.
