@@ -2,8 +2,8 @@ package io.skerry.logclient;
 
 import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeContext;
-import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.NodeSearch;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
@@ -20,7 +20,7 @@ final class LogNodes {
   private final NodeContext context;
   private final Network.Channel<LogMessage> channel;
   private final AppendPacker appends;
-  private List<Incarnation> known;
+  private final NodeSearch search;
   private long nextRefreshNanos;
   private boolean refreshing;
   private long nextRequestId;
@@ -28,7 +28,7 @@ final class LogNodes {
   LogNodes(NodeContext context, Network.Channel<LogMessage> channel) {
     this.context = context;
     this.channel = channel;
-    known = context.peers().hubs(Role.LOG);
+    search = new NodeSearch(context, Role.LOG, context.peers().hubs(Role.LOG));
     appends = new AppendPacker(context.loop(), channel);
     // An earlier process at this address may still get replies, which must match nothing here.
     nextRequestId = context.loop().random().nextLong(1L << 62);
@@ -58,14 +58,14 @@ final class LogNodes {
   }
 
   List<Address> all() {
-    return known.stream().map(start -> start.node().address()).toList();
+    return search.known().stream().map(start -> start.node().address()).toList();
   }
 
   /** None for an added topic, whose search begins with every log node. */
   List<Address> founders(int topic) {
     List<String> ids =
         topic < context.cluster().topics() ? context.cluster().founders().get(topic) : List.of();
-    return known.stream()
+    return search.known().stream()
         .map(Incarnation::node)
         .filter(node -> ids.contains(node.id()))
         .map(NodeInfo::address)
@@ -74,25 +74,24 @@ final class LogNodes {
 
   /** Reads the directory again, unless that was just done. */
   void refresh() {
-    if (refreshing || context.loop().nowNanos() - nextRefreshNanos < 0) {
+    if (refreshing || !search.isDue() || context.loop().nowNanos() - nextRefreshNanos < 0) {
       return;
     }
     refreshing = true;
-    List<Incarnation> before = known;
     context
         .loop()
         .offload(
             Loop.Pool.IO,
-            () -> NodeDirectory.newest(context.store(), Role.LOG, before),
+            search::list,
             this::refreshed,
             failure -> {
               LOG.warn("Cannot list the log nodes: {}", failure.toString());
-              refreshed(known);
+              refreshed(search.known());
             });
   }
 
   private void refreshed(List<Incarnation> nodes) {
-    known = nodes;
+    search.onListed(nodes);
     nodes.forEach(context.peers()::learn);
     refreshing = false;
     nextRefreshNanos = context.loop().nowNanos() + (nodes.isEmpty() ? 0 : REFRESH_NANOS);

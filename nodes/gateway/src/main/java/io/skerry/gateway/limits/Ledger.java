@@ -1,9 +1,9 @@
 package io.skerry.gateway.limits;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeContext;
-import io.skerry.base.cluster.NodeDirectory;
-import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.NodeSearch;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
@@ -36,6 +36,7 @@ final class Ledger {
   private static final Duration START_PATIENCE = REPORT_PERIOD.multipliedBy(5);
 
   private final NodeContext context;
+  private final NodeSearch starts;
   private final Loop loop;
   private final ControlLink link;
   private final Network.Channel<UsageMessage> channel;
@@ -54,6 +55,7 @@ final class Ledger {
 
   Ledger(NodeContext context, ControlLink link) {
     this.context = context;
+    starts = new NodeSearch(context, Role.GATEWAY, List.of());
     this.link = link;
     loop = context.loop();
     channel = context.network().open(UsageMessage.PROTOCOL, this::receive);
@@ -170,7 +172,7 @@ final class Ledger {
   private void search() {
     loop.offload(
         Loop.Pool.IO,
-        () -> NodeDirectory.list(context.store(), Role.GATEWAY),
+        starts::list,
         this::onFound,
         failure -> {
           LOG.debug("cannot list the gateways in the store", failure);
@@ -178,8 +180,9 @@ final class Ledger {
         });
   }
 
-  private void onFound(List<NodeInfo> found) {
-    found.forEach(gateway -> gateways.add(gateway.address()));
+  private void onFound(List<Incarnation> found) {
+    starts.onListed(found);
+    found.forEach(start -> gateways.add(start.node().address()));
     gateways.remove(context.self().address());
     greeted = true;
     gateways.stream()
