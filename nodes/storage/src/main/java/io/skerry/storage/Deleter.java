@@ -103,7 +103,10 @@ final class Deleter {
     }
     return sweeps
         .computeIfAbsent(
-            leader.region(), _ -> sweepOf(leader, deletes.purgeThrough(), PurgeSweep.Scope.ALL))
+            leader.region(),
+            _ ->
+                sweepOf(
+                    leader, deletes.purgedThrough(), deletes.purgeThrough(), PurgeSweep.Scope.ALL))
         .proceed(deletes.hastenedThrough() > deletes.purgedThrough());
   }
 
@@ -127,12 +130,14 @@ final class Deleter {
     var scope = inDoubt ? PurgeSweep.Scope.EVERY_EPOCH : PurgeSweep.Scope.EARLIER_EPOCHS;
     return (isFirstLeader && !inDoubt)
         || lateSweeps
-            .computeIfAbsent(leader.region(), _ -> sweepOf(leader, order.throughId(), scope))
+            .computeIfAbsent(
+                leader.region(), _ -> sweepOf(leader, order.afterId(), order.throughId(), scope))
             .proceed(order.hasten())
             .isEmpty();
   }
 
-  private PurgeSweep sweepOf(Leader leader, long throughId, PurgeSweep.Scope scope) {
-    return new PurgeSweep(leader.checkpointer(), services, workers.files(), throughId, scope);
+  private PurgeSweep sweepOf(Leader leader, long afterId, long throughId, PurgeSweep.Scope scope) {
+    return new PurgeSweep(
+        leader.checkpointer(), services, workers.files(), afterId, throughId, scope);
   }
 }

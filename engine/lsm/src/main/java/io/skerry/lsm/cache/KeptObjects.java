@@ -12,8 +12,8 @@ import java.util.Optional;
 
 /**
  * Copies in the disk cache of the objects that it takes to open a region, for when the store is
- * away. Unlike cached files they are no shortcut: a reader asks the store first, so that an object
- * which the store has lost is still noticed. They are swept and evicted as files are. Calls block.
+ * away or crowded. At other times a reader asks the store first, so that an object which the store
+ * has lost is noticed at once. They are swept and evicted as files are. Calls block.
  *
  * <p>A copy begins with its length and checksum, since nothing else knows those.
  */

@@ -12,12 +12,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Names the objects that one epoch of a region writes, and knows which may be deleted. A later
  * epoch never lists a file that this one left unlisted, which makes it safe to delete such files.
  */
 final class EpochObjects {
+  private static final Logger LOG = LoggerFactory.getLogger(EpochObjects.class);
+
   private final ObjectKeys keys;
   private final long epoch;
   private final long inherited;
@@ -38,6 +42,8 @@ final class EpochObjects {
 
   /** The copies of the list of files that the latest listing of the store lacked. */
   private List<String> missingCopies = List.of();
+
+  private boolean manifestIsLost;
 
   EpochObjects(ObjectKeys keys, long epoch, long inherited, RegionData data, Janitor janitor) {
     this.keys = keys;
@@ -170,8 +176,18 @@ final class EpochObjects {
         && checkpoint.sequence() >= foundSequence;
   }
 
+  /** Has another manifest stored if a listing lacks that of a checkpoint which is still current. */
+  void lookFor(Checkpoint before, List<String> stored) {
+    if (before.equals(data.checkpoint())
+        && ManifestKey.parse(before.key()).isPresent()
+        && !stored.contains(before.key())) {
+      LOG.warn("the object store has lost {}; storing another", before.key());
+      manifestIsLost = true;
+    }
+  }
+
   boolean awaitManifest() {
-    return !deferred.isEmpty();
+    return manifestIsLost || !deferred.isEmpty();
   }
 
   /** Deletes what a committed checkpoint replaces. The data must still be at the one before. */
@@ -186,6 +202,7 @@ final class EpochObjects {
         janitor.deleteLater(key);
       }
     }
+    manifestIsLost = false;
     unlisted.removeIf(listed::contains);
     flagged.removeIf(listed::contains);
     if (supersedes(checkpoint)) {

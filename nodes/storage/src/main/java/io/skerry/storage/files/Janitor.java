@@ -4,6 +4,8 @@ import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.env.StoreNeed;
+import io.skerry.logclient.Checkpoint;
+import io.skerry.lsm.Tombstones;
 import io.skerry.storage.data.Snapshots;
 import io.skerry.storage.manifest.Holds;
 import io.skerry.storage.manifest.KeptTables;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +39,8 @@ import org.slf4j.LoggerFactory;
 public final class Janitor {
   private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
   private static final int MAX_QUEUED = 200_000;
-  private static final int DELETES_PER_JOB = 64;
+  private static final int DELETES_PER_JOB = 256;
+  private static final int URGENT_SWEEPS_AT_ONCE = 4;
 
   /** Deletions fall due only this often, so that they share their requests. */
   private static final int ROUNDS_PER_DELAY = 5;
@@ -48,7 +52,8 @@ public final class Janitor {
   /** A region's garbage, and all that its ancestors still store. */
   record Leftovers(List<String> own, SharedFiles.Listing ofAncestors) {}
 
-  private record UrgentSweep(Checkpointer region, Consumer<Leftovers> onGarbage) {}
+  private record UrgentSweep(
+      Checkpointer region, Predicate<Tombstones> counts, Consumer<Leftovers> onGarbage) {}
 
   private record Found(List<String> own, SharedFiles.Listing ofAncestors) {}
 
@@ -72,7 +77,7 @@ public final class Janitor {
   /** When each hold of the latest listing was first seen. */
   private final Map<String, Long> holdSeenNanos = new HashMap<>();
 
-  private boolean busy;
+  private int jobs;
   private boolean deletedLast;
 
   public Janitor(Services services, Snapshots snapshots) {
@@ -106,9 +111,9 @@ public final class Janitor {
     return uploads.stream().anyMatch(Checkpointer::closed);
   }
 
-  /** Sweeps a region for a purge, ahead of the others. */
-  void sweepNow(Checkpointer region, Consumer<Leftovers> onGarbage) {
-    urgentSweeps.add(new UrgentSweep(region, onGarbage));
+  /** Sweeps a region for a purge, ahead of the others. See {@link SharedFiles#list}. */
+  void sweepNow(Checkpointer region, Predicate<Tombstones> counts, Consumer<Leftovers> onGarbage) {
+    urgentSweeps.add(new UrgentSweep(region, counts, onGarbage));
     work();
   }
 
@@ -146,9 +151,12 @@ public final class Janitor {
     work();
   }
 
-  /** Does what is due, one job at a time. After a failure it rests until called again. */
+  /**
+   * Does what is due, one job or a few urgent sweeps at a time. After a failure it rests until
+   * called again.
+   */
   private void work() {
-    if (busy) {
+    if (jobs > 0) {
       return;
     }
     long now = services.loop().nowNanos();
@@ -159,11 +167,12 @@ public final class Janitor {
       delete(due);
       return;
     }
-    if (!urgentSweeps.isEmpty()) {
+    while (jobs < URGENT_SWEEPS_AT_ONCE && !urgentSweeps.isEmpty()) {
       UrgentSweep urgent = urgentSweeps.removeFirst();
       sweep(
           urgent.region,
           true,
+          urgent.counts,
           urgent.onGarbage,
           () -> {
             if (!urgent.region.closed()) {
@@ -171,10 +180,10 @@ public final class Janitor {
             }
           });
     }
-    while (!busy && !sweeps.isEmpty() && sweeps.firstEntry().getValue().dueNanos - now <= 0) {
+    while (jobs == 0 && !sweeps.isEmpty() && sweeps.firstEntry().getValue().dueNanos - now <= 0) {
       Checkpointer region = sweeps.pollFirstEntry().getValue().region;
       if (!region.closed()) {
-        sweep(region, false, _ -> {}, () -> sweepLater(region));
+        sweep(region, false, _ -> true, _ -> {}, () -> sweepLater(region));
       }
     }
   }
@@ -202,7 +211,7 @@ public final class Janitor {
   }
 
   private void delete(List<String> keys) {
-    busy = true;
+    jobs++;
     ObjectStore store = services.context().store();
     RegionLayout layout = services.lineage().layout();
     List<String> lapsed = lapsedHolds();
@@ -237,7 +246,7 @@ public final class Janitor {
                   hold -> holdSeenNanos.putIfAbsent(hold, services.loop().nowNanos()));
               putBack(keys, outcome.spared);
               services.metrics().objectsDeleted.add(keys.size() - outcome.spared.size());
-              busy = false;
+              jobs--;
               work();
             },
             failure -> {
@@ -264,10 +273,15 @@ public final class Janitor {
   }
 
   private void sweep(
-      Checkpointer region, boolean forPurge, Consumer<Leftovers> onGarbage, Runnable tryAgain) {
-    busy = true;
+      Checkpointer region,
+      boolean forPurge,
+      Predicate<Tombstones> counts,
+      Consumer<Leftovers> onGarbage,
+      Runnable tryAgain) {
+    jobs++;
     ObjectStore store = services.context().store();
     RegionLayout layout = services.lineage().layout();
+    Checkpoint before = region.data().checkpoint();
     services
         .loop()
         .offload(
@@ -275,19 +289,20 @@ public final class Janitor {
             StoreNeed.SPARE.of(
                 () ->
                     new Found(
-                        ObjectKeys.list(store, layout.cluster(), region.region()),
-                        SharedFiles.list(store, layout, region.region(), forPurge))),
+                        ObjectKeys.listWithProofs(store, layout.cluster(), region.region()),
+                        SharedFiles.list(store, layout, region.region(), forPurge, counts))),
             found -> {
               found.ofAncestors.garbage().forEach(this::deleteLater);
               if (!region.closed()) {
                 List<String> garbage =
-                    region.objects().garbageAmong(found.own).stream()
+                    region.objects().garbageAmong(ObjectKeys.subjectsOf(found.own)).stream()
                         .filter(key -> forPurge || !KeptTables.isKept(key))
                         .toList();
+                region.objects().lookFor(before, found.own);
                 region.discard(garbage);
                 onGarbage.accept(new Leftovers(garbage, found.ofAncestors));
               }
-              busy = false;
+              jobs--;
               work();
             },
             failure -> {
@@ -297,7 +312,7 @@ public final class Janitor {
   }
 
   private void onFailure(Exception failure) {
-    busy = false;
+    jobs--;
     services.metrics().storeFailures.increment();
     LOG.debug("cannot clean up the object store: {}", failure.toString());
   }

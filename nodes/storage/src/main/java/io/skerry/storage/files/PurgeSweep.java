@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public final class PurgeSweep {
   private final Checkpointer region;
   private final Services services;
   private final FileWorkers workers;
+  private final long afterId;
   private final long throughId;
   private final Scope scope;
   private final long beganNanos;
@@ -47,14 +49,17 @@ public final class PurgeSweep {
 
   private boolean listing;
 
-  /** Whether the last listing left any of the region's own garbage. */
-  private boolean hadOwn;
-
   public PurgeSweep(
-      Checkpointer region, Services services, FileWorkers workers, long throughId, Scope scope) {
+      Checkpointer region,
+      Services services,
+      FileWorkers workers,
+      long afterId,
+      long throughId,
+      Scope scope) {
     this.region = region;
     this.services = services;
     this.workers = workers;
+    this.afterId = afterId;
     this.throughId = throughId;
     this.scope = scope;
     beganNanos = services.loop().nowNanos();
@@ -89,7 +94,7 @@ public final class PurgeSweep {
       return "an upload of cached results";
     } else if (!listing) {
       listing = true;
-      janitor.sweepNow(region, this::onGarbage);
+      janitor.sweepNow(region, isPurged(), this::onGarbage);
     }
 
     return left == null ? "a listing of the store" : "the deletion of " + left.getFirst();
@@ -97,18 +102,14 @@ public final class PurgeSweep {
 
   private void onGarbage(Janitor.Leftovers found) {
     listing = false;
-    // By the late sweep, what a stored manifest names has been purged or was never concerned.
     List<String> ofAncestors =
         scope == Scope.ALL
-            ? found.ofAncestors().toPurge(this::isPurged)
+            ? found.ofAncestors().toPurge()
             : found.ofAncestors().notKnownToBeNamed();
-    List<String> own = stillLeft(found.own().stream().filter(this::inScope).toList());
-    // A manifest that landed late hides the ancestors' files that it names. So those are counted
-    // anew until this region's garbage has gone, and the last heir to get there sees them all.
     left =
-        Stream.concat(own.stream(), (hadOwn ? ofAncestors : stillLeft(ofAncestors)).stream())
-            .toList();
-    hadOwn = !own.isEmpty();
+        stillLeft(
+            Stream.concat(found.own().stream().filter(this::inScope), ofAncestors.stream())
+                .toList());
   }
 
   private List<String> stillLeft(List<String> garbage) {
@@ -128,11 +129,17 @@ public final class PurgeSweep {
             .isPresent();
   }
 
-  /** For a relative by splits, which the same deletes reach. */
-  private boolean isPurged(Tombstones ofRelative) {
-    return ofRelative.through(throughId).isEmpty()
-        && services.deletesLacking(region.region(), ofRelative).stream()
-            .allMatch(delete -> delete.id() > throughId);
+  /**
+   * For any thread. Tells whether the manifest of a relative by splits, which the same deletes
+   * reach, is from after its purge. An earlier one may land late, and name files that must go.
+   */
+  private Predicate<Tombstones> isPurged() {
+    long applied = region.data().manifest().tombstones().appliedThrough();
+    long due = Math.min(applied, throughId);
+    return applied <= afterId
+        ? _ -> true
+        : ofRelative ->
+            ofRelative.appliedThrough() >= due && ofRelative.through(throughId).isEmpty();
   }
 
   private boolean inScope(String key) {

@@ -59,11 +59,19 @@ public final class ObjectKeys {
    */
   public static List<String> list(ObjectStore store, ClusterSpec cluster, int region)
       throws IOException {
-    Stream<String> manifests =
-        store.list(ManifestKey.regionPrefix(cluster, region)).stream()
-            .map(ManifestProofs::subjectOf)
-            .distinct();
-    return Stream.concat(manifests, store.list(prefix(region)).stream()).toList();
+    return subjectsOf(listWithProofs(store, cluster, region));
+  }
+
+  /** As {@link #list}, with each proof under its own key. */
+  public static List<String> listWithProofs(ObjectStore store, ClusterSpec cluster, int region)
+      throws IOException {
+    List<String> manifests = store.list(ManifestKey.regionPrefix(cluster, region));
+    return Stream.concat(manifests.stream(), store.list(prefix(region)).stream()).toList();
+  }
+
+  /** Puts each proof's manifest in its place. */
+  public static List<String> subjectsOf(List<String> keys) {
+    return keys.stream().map(ManifestProofs::subjectOf).distinct().toList();
   }
 
   /**

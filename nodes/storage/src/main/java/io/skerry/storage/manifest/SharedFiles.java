@@ -12,7 +12,6 @@ import io.skerry.lsm.Tombstones;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -29,19 +28,17 @@ public final class SharedFiles {
   /**
    * The objects in ancestors' folders.
    *
-   * @param heirs for each manifest that may name them, its deletes with at most the oldest
-   *     tombstone
+   * @param named those of them that manifests are known to name
    */
-  public record Listing(
-      List<String> stored, List<String> garbage, Set<String> named, Set<Tombstones> heirs) {
+  public record Listing(List<String> stored, List<String> garbage, Set<String> named) {
     /**
      * Those that a purge must see deleted. Files may stay once all who list them have searched
      * them.
      */
-    public List<String> toPurge(Predicate<Tombstones> isPurged) {
-      return heirs.stream().allMatch(isPurged)
-          ? stored.stream().filter(key -> !named.contains(key) || !ObjectKeys.isData(key)).toList()
-          : stored;
+    public List<String> toPurge() {
+      return stored.stream()
+          .filter(key -> !named.contains(key) || !ObjectKeys.isData(key))
+          .toList();
     }
 
     /** The garbage, or all of them if the manifests could not be told. */
@@ -88,25 +85,32 @@ public final class SharedFiles {
   }
 
   /**
-   * Looks into a region's ancestors' folders. Blocks.
+   * Looks into the folders of the ancestors whose first descendant a region is, so that each is
+   * listed by one region. Blocks.
    *
-   * @param all if false, only those of which it is the first descendant, so each is listed once,
-   *     and without the {@link KeptTables}
+   * @param withKept whether to include the {@link KeptTables}
+   * @param counts whether a manifest with these deletes is of use. If one that shares files is not,
+   *     nothing is known to be named or to be garbage
    */
-  public static Listing list(ObjectStore store, RegionLayout layout, int region, boolean all)
+  public static Listing list(
+      ObjectStore store,
+      RegionLayout layout,
+      int region,
+      boolean withKept,
+      Predicate<Tombstones> counts)
       throws IOException {
-    Listing listing =
-        new Listing(new ArrayList<>(), new ArrayList<>(), new HashSet<>(), new HashSet<>());
+    Listing listing = new Listing(new ArrayList<>(), new ArrayList<>(), new HashSet<>());
+    Heirs heirs = new Heirs(store, layout, counts);
     int child = region;
     for (int ancestor : layout.lineage(region).skip(1).toArray()) {
-      if (!all && layout.firstChild(ancestor) != child) {
+      if (layout.firstChild(ancestor) != child) {
         break;
       }
       child = ancestor;
       List<String> keys =
           ObjectKeys.list(store, layout.cluster(), ancestor).stream()
               .filter(key -> ObjectKeys.epochOf(key).isPresent())
-              .filter(key -> all || !KeptTables.isKept(key))
+              .filter(key -> withKept || !KeptTables.isKept(key))
               .filter(
                   key ->
                       ManifestKey.parse(key)
@@ -114,8 +118,9 @@ public final class SharedFiles {
                           .isEmpty())
               .toList();
       listing.stored.addAll(keys);
-      if (!keys.isEmpty() && layout.isRetired(ancestor)) {
-        List<String> garbage = unnamedAmong(keys, store, layout, ancestor, listing);
+      if (!keys.isEmpty() && layout.isRetired(ancestor) && heirs.read(ancestor)) {
+        keys.stream().filter(heirs.named::contains).forEach(listing.named::add);
+        List<String> garbage = keys.stream().filter(key -> !heirs.named.contains(key)).toList();
         if (!garbage.isEmpty()) {
           leaveMarker(store, layout.cluster(), ancestor);
           listing.garbage.addAll(garbage);
@@ -146,44 +151,54 @@ public final class SharedFiles {
   }
 
   /**
-   * A region's committed manifest is always among those in the store, and no later one can name a
-   * shared file that it does not. A region that has been retired meanwhile proves nothing, since
-   * its manifests may be half deleted. What the manifests show is added to the listing.
+   * What the manifests of ever more distant ancestors' heirs name. A region's committed manifest is
+   * always among those in the store, and no later one can name a shared file that it does not. So
+   * each heir is read once.
    */
-  private static List<String> unnamedAmong(
-      List<String> keys, ObjectStore store, RegionLayout layout, int ancestor, Listing listing)
-      throws IOException {
-    int[] heirs =
-        layout
-            .leavesUnder(ancestor)
-            .flatMap(layout::lineage)
-            .filter(layout::isLive)
-            .distinct()
-            .toArray();
-    Set<String> named = new HashSet<>();
-    for (int heir : heirs) {
+  private static final class Heirs {
+    private final ObjectStore store;
+    private final RegionLayout layout;
+    private final Predicate<Tombstones> counts;
+    private final Set<String> named = new HashSet<>();
+    private final Set<Integer> seen = new HashSet<>();
+    private boolean known = true;
+
+    Heirs(ObjectStore store, RegionLayout layout, Predicate<Tombstones> counts) {
+      this.store = store;
+      this.layout = layout;
+      this.counts = counts;
+    }
+
+    /**
+     * Says whether all are known. A region that has been retired meanwhile proves nothing, since
+     * its manifests may be half deleted.
+     */
+    boolean read(int ancestor) throws IOException {
+      for (int heir :
+          layout.leavesUnder(ancestor).flatMap(layout::lineage).filter(layout::isLive).toArray()) {
+        known = known && (!seen.add(heir) || readManifestsOf(heir));
+      }
+      known = known && seen.stream().allMatch(RegionLayout.load(layout.cluster(), store)::isLive);
+      return known;
+    }
+
+    private boolean readManifestsOf(int heir) throws IOException {
       List<ManifestKey> manifests =
           ManifestKey.among(store.list(ManifestKey.regionPrefix(layout.cluster(), heir)));
-      if (manifests.isEmpty()) {
-        return List.of();
-      }
       for (ManifestKey key : manifests) {
         try {
           Manifest manifest = Manifest.load(store, heir, key.checkpoint());
+          String own = ObjectKeys.prefix(heir);
+          if (!counts.test(manifest.tombstones())
+              && !manifest.objects().stream().allMatch(name -> name.startsWith(own))) {
+            return false;
+          }
           named.addAll(manifest.objects());
-          Tombstones all = manifest.tombstones();
-          listing.heirs.add(
-              new Tombstones(
-                  all.appliedThrough(), all.list().stream().limit(1).toList(), all.rankedFrom()));
         } catch (NoSuchFileException | MalformedException replacedMeanwhile) {
-          return List.of();
+          return false;
         }
       }
+      return !manifests.isEmpty();
     }
-    if (!Arrays.stream(heirs).allMatch(RegionLayout.load(layout.cluster(), store)::isLive)) {
-      return List.of();
-    }
-    keys.stream().filter(named::contains).forEach(listing.named::add);
-    return keys.stream().filter(key -> !named.contains(key)).toList();
   }
 }

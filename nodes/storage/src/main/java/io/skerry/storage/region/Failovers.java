@@ -29,6 +29,11 @@ public final class Failovers {
   /** The log's requests for flushes wait for a replay no longer than this. */
   private static final long RECOVERY_NANOS = 10_000_000_000L;
 
+  /** So many at once mean a restart or a death, after which the store has little to spare. */
+  private static final int CROWD = 16;
+
+  private static final long CROWD_NANOS = 60_000_000_000L;
+
   private final Loop loop;
   private final ActiveGatewayCheck vouching;
   private final Set<Region> claimed = new LinkedHashSet<>();
@@ -40,11 +45,18 @@ public final class Failovers {
   private int mostUnderWay;
   private long beganNanos;
   private long graceEndNanos;
+  private long crowdEndNanos;
 
   public Failovers(Loop loop, ActiveGatewayCheck vouching) {
     this.loop = loop;
     this.vouching = vouching;
     graceEndNanos = loop.nowNanos();
+    crowdEndNanos = loop.nowNanos();
+  }
+
+  /** Whether so many have lately come at once that regions are to be opened from own copies. */
+  boolean areCrowd() {
+    return loop.nowNanos() - crowdEndNanos < 0;
   }
 
   ActiveGatewayCheck vouching() {
@@ -80,6 +92,9 @@ public final class Failovers {
     mostUnderWay = Math.max(mostUnderWay, underWay);
     if (count(last) > 0 && mostUnderWay >= MANY && loop.nowNanos() - beganNanos < LONGEST_NANOS) {
       graceEndNanos = loop.nowNanos() + Math.min(GRACE_NANOS_EACH * mostUnderWay, GRACE_NANOS_MAX);
+    }
+    if (mostUnderWay >= CROWD) {
+      crowdEndNanos = loop.nowNanos() + CROWD_NANOS;
     }
     Invariant.check(underWay >= 0, "no more failovers end than have begun");
   }

@@ -35,6 +35,8 @@ public final class Lifecycle implements Milestones {
   private static final long QUICK_FLUSH_NANOS = 1_000_000_000L;
   private static final long PARENT_PATIENCE_NANOS = 3 * QUICK_FLUSH_NANOS;
 
+  private static final long SLOWEST_FLUSH_NANOS = 30 * QUICK_FLUSH_NANOS;
+
   private final Leader leader;
   private final Services services;
   private final WriteService writes;
@@ -43,6 +45,9 @@ public final class Lifecycle implements Milestones {
 
   /** When the latest flush for a split began. */
   private long flushNanos;
+
+  /** What the one before took, if there was one. */
+  private long earlierFlushNanos = Long.MAX_VALUE;
 
   /** When it was last seen to have no entry, or else when the epoch began. */
   private long unwrittenNanos;
@@ -117,6 +122,9 @@ public final class Lifecycle implements Milestones {
   /** The controller repeats this request until the split is finished, so it may be passed over. */
   public void seal() {
     if (stage instanceof Stage.Open || isOverdue()) {
+      if (stage instanceof Stage.Sealing) {
+        earlierFlushNanos = services.loop().nowNanos() - flushNanos;
+      }
       flushNanos = services.loop().nowNanos();
       long logged = leader.intake().logged();
       if (!stage.equals(new Stage.Sealing(logged))) {
@@ -137,12 +145,15 @@ public final class Lifecycle implements Milestones {
 
   /**
    * Until the rest is stored, the children can neither be read nor apply their writes. That takes
-   * about as long as this flush did, and about as much comes in.
+   * about as long as this flush did, and about as much comes in. Another flush is of no use if this
+   * one has not halved that time, as on a slow store.
    */
   @Override
   public boolean leavesLittleAfter(long sequence) {
     RegionBuffers buffers = leader.data().buffers();
-    return services.loop().nowNanos() - flushNanos < QUICK_FLUSH_NANOS
+    long nanos = services.loop().nowNanos() - flushNanos;
+    return nanos < QUICK_FLUSH_NANOS
+        || (nanos > earlierFlushNanos / 2 && nanos < SLOWEST_FLUSH_NANOS)
         || buffers.liveBytes() + buffers.frozenBufferBytesAfter(sequence)
             <= services.memory().floodBytes();
   }

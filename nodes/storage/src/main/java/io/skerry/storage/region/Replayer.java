@@ -49,6 +49,7 @@ final class Replayer {
   private final RegionData data;
   private final Services services;
   private final TableLoads tables;
+  private final Failovers failovers;
   private final PageLoads loads;
   private final WaiverCheck waiver;
   private final Backoff backoff = new Backoff();
@@ -67,6 +68,7 @@ final class Replayer {
 
   Replayer(Region region, Services services, Workers workers) {
     tables = workers.tableLoads();
+    failovers = workers.failovers();
     loads = workers.pageLoads();
     this.region = region;
     this.services = services;
@@ -157,7 +159,7 @@ final class Replayer {
               }
               pause(backoff.next(), this::describe);
             })
-        .start(StoreNeed.MANIFEST, MANIFEST_PATIENCE);
+        .start(StoreNeed.MANIFEST, MANIFEST_PATIENCE, failovers.areCrowd());
   }
 
   private void awaitOtherTables() {
@@ -203,7 +205,7 @@ final class Replayer {
               }
               pause(backoff.next(), this::describe);
             })
-        .start(StoreNeed.TABLE, TABLE_PATIENCE);
+        .start(StoreNeed.TABLE, TABLE_PATIENCE, failovers.areCrowd());
   }
 
   /**

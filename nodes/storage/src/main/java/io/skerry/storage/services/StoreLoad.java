@@ -7,12 +7,14 @@ import io.skerry.base.env.StoreNeed;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to load a manifest or a table: from the store, or from the node's own copies if the
- * store fails or keeps it waiting. An object that the store says it has lost stays lost.
+ * store fails, keeps it waiting, or has a crowd of regions to open. An object that the store says
+ * it has lost stays lost.
  */
 public final class StoreLoad<T> {
   /** Blocks, and may run twice at once. */
@@ -22,6 +24,7 @@ public final class StoreLoad<T> {
   }
 
   private static final Duration COPIES_AGAIN = Duration.ofSeconds(1);
+  private static final Duration DISK_PATIENCE = Duration.ofSeconds(3);
 
   private final Services services;
   private final Job<T> job;
@@ -30,9 +33,10 @@ public final class StoreLoad<T> {
   private final Consumer<Exception> onFailure;
   private Loop.Timer patience = () -> {};
   private @Nullable Exception failure;
+  private boolean asked;
   private boolean readsCopies;
 
-  private boolean ended;
+  private volatile boolean ended;
 
   /**
    * An attempt that ends with one call of {@code onDone} or {@code onFailure}.
@@ -52,13 +56,34 @@ public final class StoreLoad<T> {
     this.onFailure = onFailure;
   }
 
-  /** The copies are tried once the store has had this long. */
-  public void start(StoreNeed need, Duration storeFirst) {
+  /**
+   * The copies are tried once the store has had {@code storeFirst}. With {@code copiesFirst} they
+   * are also tried before, and it is then for the region's sweep to notice what the store has lost.
+   */
+  public void start(StoreNeed need, Duration storeFirst, boolean copiesFirst) {
+    if (copiesFirst) {
+      patience = services.loop().after(DISK_PATIENCE, () -> askStore(need, storeFirst));
+      loadCopies(_ -> askStore(need, storeFirst));
+    } else {
+      askStore(need, storeFirst);
+    }
+  }
+
+  private void askStore(StoreNeed need, Duration storeFirst) {
+    if (asked || ended) {
+      return;
+    }
+    asked = true;
+    patience.cancel();
     patience = services.loop().after(storeFirst, this::tryCopies);
     ObjectStore store = services.files().kept().keeping();
     services
         .loop()
-        .offload(Loop.Pool.OPEN, need.of(() -> job.run(store)), this::succeed, this::onStoreFailed);
+        .offload(
+            Loop.Pool.OPEN,
+            need.of(() -> ended ? Optional.<T>empty() : Optional.of(job.run(store))),
+            loaded -> loaded.ifPresent(this::succeed),
+            this::onStoreFailed);
   }
 
   /** Whether the store has answered that an object is missing, or has given a damaged one. */
@@ -78,12 +103,14 @@ public final class StoreLoad<T> {
   private void tryCopies() {
     if (!readsCopies && !ended) {
       readsCopies = true;
-      ObjectStore copies = services.files().kept().copies();
-      // Calls to a store that hangs may have every thread for loads.
-      services
-          .loop()
-          .offload(Loop.Pool.FLUSH, () -> job.run(copies), this::succeed, _ -> onNoCopy());
+      loadCopies(_ -> onNoCopy());
     }
+  }
+
+  private void loadCopies(Consumer<Exception> onNone) {
+    ObjectStore copies = services.files().kept().copies();
+    // Calls to a store that hangs may have every thread for loads.
+    services.loop().offload(Loop.Pool.FLUSH, () -> job.run(copies), this::succeed, onNone);
   }
 
   private void onNoCopy() {
