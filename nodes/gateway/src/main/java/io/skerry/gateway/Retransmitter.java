@@ -14,9 +14,11 @@ import io.skerry.control.timing.WaitMeter;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -39,16 +41,22 @@ final class Retransmitter {
     long resentNanos;
 
     int resends;
-    long oldestCut;
-    long sweep;
 
-    /** The last sweep that asked its leader about its parts. */
-    long inquirySweep;
+    /** While it is overdue: it has no open part in an earlier cut than this. */
+    long oldestCut;
+
+    /** The newest cut that was acknowledged while it was overdue. */
+    long acknowledgedCut;
 
     /** The newest cut of which it sent a part again, and whether that was for a move. */
     long resentCut;
 
     boolean resentForMove;
+
+    void follow(Cut oldest) {
+      resends = oldestCut == oldest.number ? resends : 0;
+      oldestCut = oldest.number;
+    }
   }
 
   private final Loop loop;
@@ -90,7 +98,14 @@ final class Retransmitter {
   private final BitSet waiting = new BitSet();
   private final BitSet due = new BitSet();
   private final BitSet moved = new BitSet();
-  private long sweeps;
+
+  /**
+   * The regions that have an open part in a cut up to {@link #overdueCut}, or had at the last
+   * sweep. A sweep looks only at their oldest parts, so it takes no longer as a backlog grows.
+   */
+  private final BitSet overdue = new BitSet();
+
+  private long overdueCut;
   private long sweptNanos;
 
   /**
@@ -164,6 +179,10 @@ final class Retransmitter {
       if (cut == null || cut.number != receipts.cut()) {
         cut = cuts.get(receipts.cut());
         timed = null;
+      }
+      if (receipts.region() >= 0 && overdue.get(receipts.region())) {
+        Delay delay = delayOf(receipts.region(), nowNanos);
+        delay.acknowledgedCut = Math.max(delay.acknowledgedCut, receipts.cut());
       }
       int part = cut == null ? -1 : partOf(cut, receipts.region());
       if (cut != null && part >= 0 && cut.isOpen(part)) {
@@ -275,6 +294,8 @@ final class Retransmitter {
       }
     }
     Arrays.stream(children).forEach(this::resendSoon);
+    // So that the next sweep finds the children's oldest parts.
+    overdueCut = 0;
   }
 
   private void count(Cut cut, int region, int sign) {
@@ -333,7 +354,6 @@ final class Retransmitter {
    * @param shortOfMemory whether it is worth copying their rows, to let go of the writes' others
    */
   long sweep(long nowNanos, boolean shortOfMemory) {
-    sweeps++;
     slowdown =
         Math.max(1, Math.round((double) (nowNanos - sweptNanos) / GatewayNode.SWEEP.toNanos()));
     sweptNanos = nowNanos;
@@ -342,23 +362,28 @@ final class Retransmitter {
       peer.lagging = false;
       peer.stalledBytes = 0;
     }
-    long doubtNanos = settings.doubtAfter().toNanos();
     long resendNanos = settings.resendAfter().toNanos();
+    List<Cut> overdueCuts = new ArrayList<>();
     for (Cut cut : cuts.values()) {
       long ageNanos = nowNanos - cut.nanos;
       if (ageNanos < resendNanos / 4) {
         break;
       }
       freedBytes += shortOfMemory ? cut.shrink() : 0;
-      if (ageNanos < resendNanos) {
-        continue;
+      if (ageNanos >= resendNanos) {
+        overdueCuts.add(cut);
+        noteOverdue(cut);
       }
-      for (int part = 0; part < cut.parts(); part++) {
-        if (cut.isOpen(part) && leaderOf(cut.region(part)).hasAged(cut, ageNanos, doubtNanos)) {
-          close(cut, part, "region " + cut.region(part) + " did not answer in time");
-        } else if (cut.isOpen(part)) {
-          onOverdue(cut, cut.region(part), nowNanos);
-        }
+    }
+    long[] numbers = overdueCuts.stream().mapToLong(cut -> cut.number).toArray();
+    for (int region = overdue.nextSetBit(0); region >= 0; region = overdue.nextSetBit(region + 1)) {
+      Delay delay = delayOf(region, nowNanos);
+      int found = Arrays.binarySearch(numbers, delay.oldestCut);
+      Cut oldest = findOldest(region, overdueCuts, found >= 0 ? found : -found - 1, nowNanos);
+      if (oldest == null) {
+        overdue.clear(region);
+      } else {
+        judgeOldest(oldest, region, delay, nowNanos);
       }
     }
     cuts.values().removeIf(Cut::isDone);
@@ -366,23 +391,47 @@ final class Retransmitter {
     return freedBytes;
   }
 
-  private void onOverdue(Cut cut, int region, long nowNanos) {
-    Delay delay = delayOf(region, cut.nanos);
-    if (delay.sweep != sweeps) {
-      delay.sweep = sweeps;
-      judgeOldest(cut, region, delay, nowNanos);
+  private void noteOverdue(Cut cut) {
+    if (cut.number <= overdueCut) {
+      return;
     }
-    if (delay.inquirySweep == sweeps) {
-      inquiries.add(leaderOf(region), region, cut.number);
+    overdueCut = cut.number;
+    for (int part = 0; part < cut.parts(); part++) {
+      int region = cut.region(part);
+      if (cut.isOpen(part) && !overdue.get(region)) {
+        overdue.set(region);
+        delayOf(region, cut.nanos).follow(cut);
+      }
     }
+  }
+
+  /**
+   * Returns the cut of a region's oldest open part, if that is overdue. On the way it ends those
+   * that have had their time, and those whose receipts were lost: a region's parts commit in order.
+   */
+  private @Nullable Cut findOldest(int region, List<Cut> overdueCuts, int first, long nowNanos) {
+    Delay delay = delayOf(region, nowNanos);
+    for (int index = first; index < overdueCuts.size() && openParts[region] > 0; index++) {
+      Cut cut = overdueCuts.get(index);
+      int part = cut.partOf(region);
+      if (part < 0 || !cut.isOpen(part)) {
+        continue;
+      }
+      if (cut.number < delay.acknowledgedCut) {
+        close(cut, part, null);
+      } else if (leaderOf(region)
+          .hasAged(cut, nowNanos - cut.nanos, settings.doubtAfter().toNanos())) {
+        close(cut, part, "region " + region + " did not answer in time");
+      } else {
+        return cut;
+      }
+    }
+    return null;
   }
 
   private void judgeOldest(Cut cut, int region, Delay delay, long nowNanos) {
     leaderOf(region).lagging = true;
-    if (delay.oldestCut != cut.number) {
-      delay.oldestCut = cut.number;
-      delay.resends = 0;
-    }
+    delay.follow(cut);
     long ageNanos = nowNanos - cut.nanos;
     destinations.stalled[region] = ageNanos >= settings.admissionDeadline().toNanos() / 2;
     if (destinations.stalled[region]) {
@@ -403,10 +452,18 @@ final class Retransmitter {
       delay.resends++;
       if (leaderOf(region).hasReplied) {
         delay.resentNanos = nowNanos;
-        delay.inquirySweep = sweeps;
+        inquire(region, cut);
       } else {
         resendSoon(region);
       }
+    }
+  }
+
+  /** The answer for the newest part stands for all those between. */
+  private void inquire(int region, Cut oldest) {
+    inquiries.add(leaderOf(region), region, oldest.number);
+    if (newestCuts[region] > oldest.number) {
+      inquiries.add(leaderOf(region), region, newestCuts[region]);
     }
   }
 

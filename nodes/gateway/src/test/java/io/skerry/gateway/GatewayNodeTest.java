@@ -435,6 +435,24 @@ class GatewayNodeTest {
   }
 
   @Test
+  void aStallCostsTheSameInquiriesHoweverManyPartsWaitAndLostReceiptsAreMadeUpFor() {
+    assertThat(rig.await(rig.write(0))).isInstanceOf(Stored.class);
+    rig.nodes.forEach(node -> node.logStalls = true);
+    List<Sent> backlog = new ArrayList<>();
+    for (int tick = 0; tick < 50; tick++) {
+      backlog.add(rig.write(0));
+      rig.world.runFor(ofMillis(20));
+    }
+    rig.world.runFor(ofSeconds(9));
+    assertThat(rig.host.metrics().sum("skerry_gateway_inquiries_total")).isBetween(2.0, 20.0);
+
+    rig.nodes.forEach(node -> node.logStalls = false);
+    long endNanos = rig.world.nowNanos();
+    backlog.forEach(sent -> assertThat(rig.await(sent)).isInstanceOf(Stored.class));
+    assertThat(rig.world.nowNanos() - endNanos).isLessThan(ofSeconds(2).toNanos());
+  }
+
+  @Test
   void isSaturatedWhileUnansweredWritesFillItsMemory() {
     rig.hosts.forEach(SimHost::pause);
     Stream.generate(() -> rig.write(IntStream.range(0, largeRows).map(row -> row % 2).toArray()))

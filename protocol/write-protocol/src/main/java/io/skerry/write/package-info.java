@@ -21,7 +21,8 @@
  * gateway does so at once when it learns of a higher epoch (even at the same address), {@link
  * io.skerry.write.WriteMessage#RETRY_AFTER_WAIT} after a wait, and when a broken connection is
  * back. Extra sendings do no harm. When a region makes no progress, the gateway makes an {@link
- * io.skerry.write.WriteMessage.Inquiry}, which draws a wait if a part was lost.
+ * io.skerry.write.WriteMessage.Inquiry} about its oldest and newest parts, which draws a wait if
+ * one was lost. Parts commit in order, so an answer for one also stands for those before it.
  *
  * <h2>Keys</h2>
  *
