@@ -53,7 +53,7 @@ public final class Uploader {
     private long failedAfterDoubts;
 
     private boolean queued;
-    private boolean tried;
+    private boolean hasUploaded;
     private boolean resting;
 
     /** Whether its last upload took so long that a manifest must not queue behind another. */
@@ -62,7 +62,6 @@ public final class Uploader {
 
   private final Services services;
   private final UploadWindow window = new UploadWindow();
-  private final FullLink link = new FullLink();
   private final List<Checkpointer> queue = new ArrayList<>();
   private final Set<Turn> retrying = new LinkedHashSet<>();
   private long servedBytes;
@@ -77,11 +76,6 @@ public final class Uploader {
 
   /** Their count at the last upload that succeeded. */
   private long settledDoubts;
-
-  /** The region that has a full link to itself for a file and its manifest, and until when. */
-  private @Nullable Checkpointer alone;
-
-  private long aloneUntilNanos;
 
   public Uploader(Services services) {
     this.services = services;
@@ -99,14 +93,14 @@ public final class Uploader {
 
   /** Far back in the queue a region stays with nothing to upload, so its next offer starts none. */
   public void tick() {
-    if (queue.size() > UploadWindow.SLOTS_MAX || alone != null) {
+    if (queue.size() > UploadWindow.SLOTS_MAX) {
       fillSlots();
     }
   }
 
   /** Whether files wait for a slot, so that the store's bandwidth should be left to them. */
   public boolean lags() {
-    return (running >= slots() || !hasHeap() || alone != null) && !queue.isEmpty();
+    return (running >= slots() || !hasHeap()) && !queue.isEmpty();
   }
 
   /** Whether any leader's file is not yet in the store. */
@@ -146,26 +140,13 @@ public final class Uploader {
 
   void fillSlots() {
     services.metrics().uploadSlots.set(slots());
-    while (!isLinkTaken() && running < slots() && hasHeap()) {
+    while (running < slots() && hasHeap()) {
       Checkpointer next = leastServed();
       if (next == null) {
         return;
       }
       start(next, Objects.requireNonNull(nextOf(next)));
     }
-  }
-
-  /**
-   * With the disk full, only a checkpoint frees memory. Files that share a full link all end late,
-   * and their manifests queue behind the next ones, so they go one at a time.
-   */
-  private boolean isLinkTaken() {
-    if (alone != null
-        && (services.loop().nowNanos() - aloneUntilNanos >= 0
-            || (alone.turn().running.isEmpty() && !alone.publishing()))) {
-      alone = null;
-    }
-    return alone != null;
   }
 
   /** An upload has its whole file in the heap, and only small ones gain from many slots. */
@@ -213,11 +194,18 @@ public final class Uploader {
     return !turn.resting
         && (evenFailed || turn.failuresInARow == 0)
         && !(region.publishing() && (turn.slow || region.uploadedCount() >= AHEAD_OF_MANIFEST_MAX))
-        // A file that has overtaken an earlier one has its manifest yet to come.
-        && !(turn.slow && region.uploadedCount() > 0 && !turn.running.isEmpty())
-        && (turn.tried || turn.running.isEmpty())
         && turn.running.size() < Math.max(1, window.slots() / 2 / queue.size())
+        && (turn.running.isEmpty() || mayRunSeveral(region))
         && nextOf(region) != null;
+  }
+
+  /**
+   * On a full link each further file puts off the manifest that frees the earlier ones' memory. So
+   * the first goes alone, and a file that has overtaken a slow one is not followed by another.
+   */
+  private static boolean mayRunSeveral(Checkpointer region) {
+    Turn turn = region.turn();
+    return turn.hasUploaded && !(turn.slow && region.uploadedCount() > 0);
   }
 
   private long startOf(Turn turn) {
@@ -250,11 +238,6 @@ public final class Uploader {
     if (turn.failuresInARow > 0) {
       retrying.add(turn);
     }
-    long aloneNanos = link.nanosFor(file.info().bytes());
-    if (aloneNanos > 0 && services.spiller().isFull()) {
-      alone = region;
-      aloneUntilNanos = turn.startedNanos + aloneNanos;
-    }
     file.claimForUpload();
     upload(region, file);
   }
@@ -280,13 +263,12 @@ public final class Uploader {
           services.metrics().flushes.increment();
           services.metrics().flushedBytes.add(stored.bytes());
           window.onUploaded(nanos, runningAtStart);
-          link.onUploaded(local.bytes(), nanos, runningAtStart > 1, startNanos + nanos);
           if (failing()) {
             // The store is back, and writes may be waiting for the other regions' memory.
             queue.forEach(other -> other.turn().resting = false);
           }
           failuresInARow = 0;
-          turn.tried = true;
+          turn.hasUploaded = true;
           turn.slow = nanos > SLOW_NANOS;
           turn.failuresInARow = 0;
           settledDoubts = doubts;
