@@ -32,6 +32,9 @@ final class Retransmitter {
   /** A resend also waits for the unanswered bytes to arrive at this pace: about 16 MB/s. */
   private static final long NANOS_PER_UNANSWERED_BYTE = 64;
 
+  /** Large parts that were turned away rest longer, or their copies would fill the node's loop. */
+  private static final long REST_NANOS_PER_BYTE = 16;
+
   private static final int MAX_DOUBLINGS = 2;
   private static final long MAX_REST_NANOS = 50_000_000;
 
@@ -310,10 +313,21 @@ final class Retransmitter {
   void pause(int region) {
     if (openParts[region] > 0 && !paused.get(region)) {
       paused.set(region);
+      long restNanos = destinations.unansweredBytes(region) * REST_NANOS_PER_BYTE;
+      if (restNanos > 2 * WriteMessage.RETRY_AFTER_WAIT.toNanos()) {
+        loop.after(Duration.ofNanos(restNanos), () -> resendIfPaused(region));
+        return;
+      }
       if (waiting.isEmpty()) {
         loop.after(WriteMessage.RETRY_AFTER_WAIT, () -> resendAll(waiting));
       }
       waiting.set(region);
+    }
+  }
+
+  private void resendIfPaused(int region) {
+    if (paused.get(region)) {
+      resendSoon(region);
     }
   }
 

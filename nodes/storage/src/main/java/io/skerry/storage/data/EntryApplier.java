@@ -74,6 +74,11 @@ public final class EntryApplier {
     return queue.size() > 0;
   }
 
+  /** The size of those, which count as in flight. */
+  public long queuedBytes() {
+    return queue.bytes();
+  }
+
   /** Applies or queues the entry after {@link #received}. Readers see all of it, or none. */
   public void applyNext(Slice entry) {
     applyNext(entry, partOf(entry));

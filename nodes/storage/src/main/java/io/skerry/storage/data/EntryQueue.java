@@ -38,6 +38,7 @@ final class EntryQueue {
   private @Nullable Slices slices;
 
   private boolean hasTurn;
+  private long bytes;
 
   /** Calls {@code onProgress} once entries have been applied, or given up for want of memory. */
   EntryQueue(
@@ -56,6 +57,10 @@ final class EntryQueue {
     return entries.size();
   }
 
+  long bytes() {
+    return bytes;
+  }
+
   boolean isInMidEntry() {
     return slices != null;
   }
@@ -67,7 +72,9 @@ final class EntryQueue {
     }
     // A copy, since the slice keeps its whole frame alive.
     entries.add(Slice.of(entry.toArray()));
+    bytes += entry.length();
     memory.addInFlight(entry.length());
+    memory.drift(entry.length());
     askForTurn();
     return true;
   }
@@ -121,17 +128,19 @@ final class EntryQueue {
   }
 
   private void applySmallOnes() {
-    int bytes = 0;
-    while (bytes < memory.pageBytes() && !entries.isEmpty() && !isLarge(entries.getFirst())) {
+    int applied = 0;
+    while (applied < memory.pageBytes() && !entries.isEmpty() && !isLarge(entries.getFirst())) {
       Slice entry = removeFirst();
-      bytes += entry.length();
+      applied += entry.length();
       applyWhole.accept(entry);
     }
   }
 
   private Slice removeFirst() {
     Slice entry = entries.removeFirst();
+    bytes -= entry.length();
     memory.addInFlight(-entry.length());
+    memory.drift(entry.length());
     return entry;
   }
 }

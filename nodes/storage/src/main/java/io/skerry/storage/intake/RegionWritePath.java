@@ -262,7 +262,7 @@ public final class RegionWritePath {
         || (vouched != null && !vouched.contains(arrival.session().identity()))
         || arrival.late()
         // A part's own definitions must not turn it away, or it would start again for ever.
-        || !(memory.mayLog() || arrival.isBegun(part))
+        || !(memory.mayLog(arrival.parts().bytes(part)) || arrival.isBegun(part))
         || !numbers.canWrite(arrival, part);
   }
 

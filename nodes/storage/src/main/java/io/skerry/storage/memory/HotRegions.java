@@ -44,6 +44,12 @@ final class HotRegions {
   /** A sender with less than one part in this many of a region's bytes is never heavy. */
   private static final int LIGHT_DIVISOR = 10;
 
+  /** Less than this is applied before a gateway would hear of it. */
+  private static final long MIN_QUEUED_BYTES = 2 << 20;
+
+  /** Of what a flush frees, heavy senders get this part at once, or they could wait for minutes. */
+  private static final int EARNED_DIVISOR = 8;
+
   private static final int SLOWED_TOLD = 16;
 
   /** A region that is slowed, or lately was. */
@@ -52,8 +58,19 @@ final class HotRegions {
     boolean slowed;
     boolean closed;
 
+    /** Whether its writes outrun its replay, and whether they have since it was first slowed. */
+    boolean outrunsReplay;
+
+    boolean metReplay;
+
     /** The least that it has held since it was slowed, or since its replay. */
     long leastBytes;
+
+    /** What it held at the last review. */
+    long lastBytes;
+
+    /** Heavy senders go on until so much has been added, for what flushes have freed. */
+    long earnedUntilBytes;
 
     long periodStartNanos;
     long periodStartBytes;
@@ -74,6 +91,7 @@ final class HotRegions {
   private final Log log;
   private final FlushOutlook outlook;
   private final Map<Leader, Hot> hot = new LinkedHashMap<>();
+  private final ReplayLags lags;
   private long slowAboveBytes;
   private long firstSlowAboveBytes;
   private long closeAboveBytes;
@@ -86,11 +104,13 @@ final class HotRegions {
     memory = services.memory();
     lineage = services.lineage();
     log = services.log();
+    lags = new ReplayLags(memory);
   }
 
   /** Works out each region's share, ahead of the calls of {@link #limit}. */
   void review(List<Leader> leaders, long followerBytes, int activeGateways) {
     gateways = Math.max(1, activeGateways);
+    lags.review(leaders);
     slowAboveBytes = Long.MAX_VALUE;
     firstSlowAboveBytes = Long.MAX_VALUE;
     closeAboveBytes = Long.MAX_VALUE;
@@ -149,19 +169,22 @@ final class HotRegions {
     Hot region = hot.isEmpty() ? null : hot.get(leader);
     // A region that has proved hot is held to its share, even when its neighbours are as large.
     long shareBytes = region == null ? firstSlowAboveBytes : slowAboveBytes;
-    boolean slowed =
-        bytes > Math.min(shareBytes, memory.regionLevel())
-            || delaysReads(leader)
-            || crowdsLog(leader);
+    boolean outrunsReplay = lags.isOutrun(leader);
+    boolean harmsOthers = outrunsReplay || delaysReads(leader) || crowdsLog(leader);
+    boolean slowed = harmsOthers || bytes > Math.min(shareBytes, memory.regionLevel());
     if (region == null && slowed) {
       region = new Hot();
       hot.put(leader, region);
     }
     RegionWritePath intake = leader.intake();
     if (region != null) {
+      region.outrunsReplay = outrunsReplay;
+      region.metReplay |= outrunsReplay;
       judge(region, leader, bytes, slowed);
     }
-    if ((region != null && region.closed) || intake.deferredBytes() > memory.limit() / 4) {
+    if ((region != null && region.closed)
+        || intake.deferredBytes() > memory.limit() / 4
+        || leader.data().applier().queuedBytes() > queuedBytesMax()) {
       return Room.Limit.closing(leader.region(), Room.Closure.MEMORY);
     }
     return region == null || region.peakBytesPerSecond == 0
@@ -170,8 +193,21 @@ final class HotRegions {
             leader.region(),
             Room.Closure.NONE,
             region.heavyBytesPerSecond,
-            memory.lightBytesPerSecond() / Room.Limit.BURSTS_PER_SECOND,
-            slowed ? 0 : pacedCreditBytes());
+            burstBytes(region),
+            !slowed || (!harmsOthers && intake.addedBytes() < region.earnedUntilBytes)
+                ? pacedCreditBytes()
+                : 0);
+  }
+
+  /** Each gateway may add one request of any size before it hears, so this is far from the end. */
+  private long queuedBytesMax() {
+    return Math.max(memory.chunkBytes(), MIN_QUEUED_BYTES);
+  }
+
+  /** Reads wait for every byte of a burst that a replay must catch up with. */
+  private long burstBytes(Hot region) {
+    long bytes = memory.lightBytesPerSecond() / Room.Limit.BURSTS_PER_SECOND;
+    return region.metReplay ? Math.min(bytes, memory.pageBytes()) : bytes;
   }
 
   /**
@@ -209,10 +245,15 @@ final class HotRegions {
     region.slowed = slowed;
     if (slowed) {
       region.pacedUntilNanos = now + PACED_NANOS;
+      long freedBytes = region.lastBytes - bytes;
+      if (!intake.behind() && freedBytes > memory.slowedGrowthBytes()) {
+        region.earnedUntilBytes = intake.addedBytes() + freedBytes / EARNED_DIVISOR;
+      }
       // What a new leader replays is no sender's doing, and closing the region would not stop it.
       region.leastBytes =
           intake.behind() ? leader.data().bytes() : Math.min(region.leastBytes, bytes);
     }
+    region.lastBytes = bytes;
     long mostBytes = mayBorrow(leader) ? closeBorrowerAboveBytes : closeAboveBytes;
     measure(region, intake, bytes, bytes > mostBytes, now);
     // A page that has just been begun is no growth yet, and closing would not give it back.
@@ -238,8 +279,12 @@ final class HotRegions {
       Hot region, RegionWritePath intake, long bufferBytes, boolean full, long now) {
     long nanos = now - region.periodStartNanos;
     long bytes = intake.addedBytes() - region.periodStartBytes;
-    boolean flood = nanos > 0 && bufferBytes - region.periodStartBufferBytes > memory.floodBytes();
-    boolean brief = region.finding || bytes >= memory.lightBytesPerSecond();
+    // A new leader's buffers grow by what it replays, which says nothing of its senders.
+    boolean inherited =
+        region.peakBytesPerSecond == 0 && region.periodStartBytes < memory.floodBytes();
+    long growthBytes = inherited ? bytes : bufferBytes - region.periodStartBufferBytes;
+    boolean flood = nanos > 0 && growthBytes > memory.floodBytes();
+    boolean brief = region.finding || region.outrunsReplay || bytes >= memory.lightBytesPerSecond();
     if (!flood && nanos < (brief ? MIN_PERIOD_NANOS : MAX_PERIOD_NANOS)) {
       return;
     }
@@ -247,8 +292,9 @@ final class HotRegions {
     long bytesPerSecond = 1 + (long) (bytes * 1e9 / Math.max(RATE_NANOS, nanos));
     long rateBefore = region.heavyBytesPerSecond;
     boolean outruns =
-        keepsGrowing(region, bufferBytes)
-            && (full || bufferBytes - region.leastBytes > 2 * memory.chunkBytes());
+        region.outrunsReplay
+            || (keepsGrowing(region, bufferBytes)
+                && (full || bufferBytes - region.leastBytes > 2 * memory.chunkBytes()));
     // The flood may be over or held back, and the largest sender that is left is then no cause.
     long light = outruns ? 0 : memory.lightBytesPerSecond();
     if (region.peakBytesPerSecond == 0) {

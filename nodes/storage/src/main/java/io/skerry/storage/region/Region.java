@@ -543,7 +543,10 @@ public final class Region {
       LOG.warn("region {}: declining epoch {}: {}", id, epoch, cause);
       become(new Role.Following(false));
       reporter.declined(epoch, cause);
-    } else if (workers.failovers().anyOwesReplay()) {
+    } else if (workers.failovers().anyOwesReplay() || hasLongReplayAhead()) {
+      if (hasLongReplayAhead()) {
+        askLeaderToFlush();
+      }
       role = catchingUp.waitingOn(services.loop().after(FURTHER_PATIENCE, this::endCatchUp));
     } else {
       claim(epoch, Optional.of(catchingUp.from()));
@@ -565,6 +568,13 @@ public final class Region {
     return warming != null && warming.isStalled()
         ? "it cannot fetch the files that rules read"
         : "";
+  }
+
+  /** Whether it has replayed much, and has half as much again to go. A flush would spare that. */
+  private boolean hasLongReplayAhead() {
+    long done = data.applied() - data.checkpoint().sequence();
+    return data.bytes() > 4L * services.memory().pageBytes()
+        && wantedSequence() - data.applied() > done / 2;
   }
 
   /** Whether a backlog that has outgrown memory would keep reads waiting for seconds more. */

@@ -372,9 +372,13 @@ public final class MemoryBudget {
     return mayApply() && used() < failoverLevel();
   }
 
-  /** False only while the log is slow and gateways have overrun their credit. */
-  public boolean mayLog() {
-    return inFlightBytes < Math.max(limit / 2, MIN_IN_FLIGHT_BYTES);
+  /**
+   * False only while gateways have overrun their credit, as each may by one large request. Small
+   * parts go on for longer, so that those do not stop the node's other regions.
+   */
+  public boolean mayLog(long partBytes) {
+    return inFlightBytes
+        < Math.max(partBytes > pageBytes() ? limit / 2 : limit, MIN_IN_FLIGHT_BYTES);
   }
 
   /** Whether they hold more than the least that they are ever allowed. */
