@@ -7,7 +7,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 
 - [The asset list was refused for 150,000 meters](asset_recipe_refused_for_a_fleet.md)
 - [An unreadable sector at a journal's end stops a topic after a loss of power](bad_sector_at_journals_end_stops_topic.md)
-- [Open: an heir that stops briefly is not set aside](briefly_stopping_heir_not_set_aside.md)
+- [An heir that stopped briefly was not set aside](briefly_stopping_heir_not_set_aside.md)
 - [The log blamed a broken export on its client](broken_export_is_blamed_on_client.md)
 - [Millions of buffered resends of one series gave its query 422](buffered_resends_fail_query.md)
 - [The recipe by meter billed a register's fall](by_meter_bills_a_fall.md)
@@ -16,8 +16,8 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [Changing sets of fields ran a flush out of heap](changing_field_sets_kill_flush.md)
 - [A controller that was cut from the storage nodes never gave way](controller_cut_from_storage_never_yields.md)
 - [A controller that was elected inside a cut zone was never replaced](controller_elected_in_cut_zone_stays.md)
-- [Open: a controller without the store keeps a slow node](controller_without_store_keeps_slow_node.md)
-- [Open: a gateway that is cut off stays ready](cut_off_gateway_stays_ready.md)
+- [A controller without the store kept a slow node](controller_without_store_keeps_slow_node.md)
+- [A gateway that was cut off stayed ready](cut_off_gateway_stays_ready.md)
 - [A controller in a cut zone moved every region into it](cut_zone_takes_every_region.md)
 - [A damaged page of the audit let its deletes run again](damaged_audit_page_lets_delete_run_again.md)
 - [A delete beside rollups left a stale marker](delete_beside_rollups_leaves_stale_marker.md)
@@ -100,7 +100,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [`limits --closed-through` succeeded at a gateway that ignored it](old_gateway_ignores_closing.md)
 - [A bucket of 0.9.0 hid a NaN from a bill](old_rollup_hides_nan_from_bill.md)
 - [One bad correction refused its whole request](one_bad_correction_drops_request.md)
-- [Open: one cut link stops a gateway's deletes](one_cut_link_stops_gateways_deletes.md)
+- [One cut link stopped a gateway's deletes](one_cut_link_stops_gateways_deletes.md)
 - [One db's delete stopped another's reads](one_dbs_delete_stops_others_reads.md)
 - [One db's deletes used up the room of all](one_dbs_deletes_refuse_all_others.md)
 - [Open: one death topples nodes with very many regions](one_death_topples_nodes_with_many_regions.md)
@@ -263,7 +263,7 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 | [slow_store_fails_reads_cut_from_log](slow_store_fails_reads_cut_from_log.md) | Availability | Open |
 | [starved_cluster_waits_for_frozen_leader](starved_cluster_waits_for_frozen_leader.md) | Availability | Open |
 | [store_outage_fails_own_two_spellings](store_outage_fails_name_in_doubt.md) | Availability | Open |
-| [stuttering_beside_busy_gateway](stuttering_beside_busy_gateway.md) | Availability | Open |
+| [stuttering_beside_busy_gateway](stuttering_beside_busy_gateway.md) | Availability | Fixed |
 | [stuttering_heir_not_set_aside](stuttering_heir_not_set_aside.md) | Availability | Open |
 | [tied_region_passes_over_follower](tied_region_passes_over_follower.md) | Availability | Open |
 | [unreadable_sector_stops_log](unreadable_sector_stops_log.md) | Availability | Open |

@@ -61,7 +61,8 @@ final class ModelStorage implements StorageLink.Listener {
       boolean held = orders.get(id) instanceof RegionOrder.Lead lead && lead.held();
       boolean poisoned = cluster.poisoned.contains(id) || cluster.stalling.contains(id);
       link.report(
-          RegionReport.leading(id, epochOf(id), 1500, held || poisoned || replaysSlowly, held));
+          RegionReport.leading(
+              id, epochOf(id), cluster.pauseMicros, held || poisoned || replaysSlowly, held));
       if (poisoned && !held) {
         Consumer<String> harm = cluster.stalling.contains(id) ? cluster::stall : cluster::crash;
         context.loop().after(Duration.ofMillis(300), () -> harm.accept(context.self().id()));

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.controller.process.ControllerSettings;
+import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The controller's work at size, counted in messages and in looks at regions. With {@code
@@ -77,6 +81,34 @@ class ScaleTest {
     few.world.host("s1").kill();
     few.awaitServed(1_500);
     assertThat(largest[0]).isBetween(1, 1_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1500, 33, 64", "300000, 1, 8"})
+  void regionsReturnToManyNodesAtThePaceThatTheirPausesAllow(
+      long pauseMicros, int least, int most) {
+    var some = ModelCluster.running(1, 1_200, 30, ControllerSettings.defaults());
+    List<SimHost> lost = some.world.hosts(Role.STORAGE).subList(0, 10);
+    some.activeController().kill();
+    lost.forEach(SimHost::kill);
+    some.awaitServed(20_000);
+    some.pauseMicros = pauseMicros;
+    some.catchUp = Duration.ofMillis(500);
+    lost.forEach(some::start);
+    long[] atOnce = {0};
+    some.await(
+        "the regions to return",
+        40_000,
+        () -> {
+          long underWay =
+              some.storage.values().stream()
+                  .flatMap(
+                      node -> node.orders.keySet().stream().filter(id -> node.epochOf(id) == 0))
+                  .count();
+          atOnce[0] = Math.max(atOnce[0], underWay);
+          return Collections.min(some.counts()) == 40;
+        });
+    assertThat(atOnce[0]).isBetween((long) least, (long) most);
   }
 
   /** Messages, and regions that the storage nodes' links read, in ten seconds. */

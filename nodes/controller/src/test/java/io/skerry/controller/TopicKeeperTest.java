@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +43,7 @@ class TopicKeeperTest {
   private final List<Topic> topics = new ArrayList<>();
   private final ModelCluster cluster;
   private final Set<String> full = new HashSet<>();
+  private Predicate<String> storeless = _ -> false;
   private int steps;
   private String lagging = "";
   private boolean handsOver = true;
@@ -405,6 +407,31 @@ class TopicKeeperTest {
   }
 
   @Test
+  void aStoreThatFailsWhicheverNodeLeadsDoesNotSendTheLeadToAndFro() {
+    cluster.run(30_000);
+    storeless = id -> topics.getFirst().leader.equals(id);
+    int before = steps;
+    cluster.world.host("c0").kill();
+    cluster.run(14_000);
+    assertThat(steps).isEqualTo(before);
+    cluster.run(50_000);
+    assertThat(steps).isEqualTo(before + TOPICS);
+  }
+
+  @Test
+  void replicasAreEvenedOutOnlyOnceRepairsAreOver() {
+    stalled = topic -> topic == 0;
+    cluster.world.host("c0").kill();
+    addLogNode("c9");
+    cluster.await("most repairs", 60_000, () -> held("c9") == TOPICS - 1);
+    addLogNode("b2");
+    cluster.run(60_000);
+    assertThat(held("b2")).isZero();
+    stalled = _ -> false;
+    cluster.await("the evening out", 60_000, () -> held("b2") == 3);
+  }
+
+  @Test
   void withTwoZonesEveryTopicHasItsSecondReplicaInTheSameOne() {
     cluster.world.host("c0").kill();
     List.of("a2", "b2").forEach(this::addLogNode);
@@ -515,6 +542,11 @@ class TopicKeeperTest {
     @Override
     public boolean lowOnDisk() {
       return full.contains(id);
+    }
+
+    @Override
+    public boolean storeless() {
+      return storeless.test(id);
     }
 
     @Override

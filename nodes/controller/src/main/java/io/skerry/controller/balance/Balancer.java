@@ -148,9 +148,7 @@ public final class Balancer {
   }
 
   private boolean pausesForWrites(long now) {
-    List<Member> gateways = roster.usable(Role.GATEWAY);
-    long late = gateways.stream().filter(node -> node.writeWaitMicros > LATE_WRITE_MICROS).count();
-    if (2 * late > gateways.size()) {
+    if (roster.writesWaitOver(LATE_WRITE_MICROS)) {
       lateSince = now < lateUntil ? lateSince : now;
       lateUntil = now + LATE_MEMORY_TICKS;
     }

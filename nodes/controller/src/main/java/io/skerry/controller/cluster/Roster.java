@@ -140,6 +140,13 @@ public final class Roster {
     storageReachesStore = reaches;
   }
 
+  /** Whether live writes wait for longer than this at most gateways. */
+  public boolean writesWaitOver(long micros) {
+    List<Member> gateways = usable(Role.GATEWAY);
+    return 2 * gateways.stream().filter(node -> node.writeWaitMicros > micros).count()
+        > gateways.size();
+  }
+
   /** The log nodes whose {@link Saturation} holds. */
   public List<Member> saturated() {
     long now = around.ticks().now();

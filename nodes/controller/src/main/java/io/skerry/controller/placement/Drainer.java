@@ -46,11 +46,12 @@ public final class Drainer {
   /** Starts as many moves as the limits allow. */
   public void pump(Supplier<Placer> placer) {
     busy.removeIf(node -> !node.up() || (!node.evacuating() && node.away.isEmpty()));
+    int share = Math.ceilDiv(moves.returns().limit(), Math.max(1, busy.size()));
     for (Member node : busy) {
       if (node.evacuating()) {
         empty(node, placer);
       } else if (node.usable()) {
-        refill(node);
+        refill(node, Math.min(share, MAX_MOVES_IN));
       }
     }
   }
@@ -114,10 +115,10 @@ public final class Drainer {
             .orElse(best);
   }
 
-  private void refill(Member node) {
+  private void refill(Member node, int limit) {
     for (int id : List.copyOf(node.away)) {
       Region region = regions.get(id);
-      if (node.movesIn >= MAX_MOVES_IN || node.avoidUntil > ticks.now()) {
+      if (node.movesIn >= limit || !moves.returns().hasRoom() || node.avoidUntil > ticks.now()) {
         return;
       } else if (region.placement.leader().equals(node.id()) && !region.moving()) {
         regions.forgetHome(region);

@@ -63,6 +63,7 @@ public final class Moves {
   private final Deque<MoveView> history = new ArrayDeque<>();
   private final Metrics.Durations pauses;
   private final MoveRation ration;
+  private final ReturnPace returns = new ReturnPace();
 
   public Moves(ControllerContext around, Roster roster, RegionMap regions) {
     this.around = around;
@@ -85,6 +86,10 @@ public final class Moves {
 
   public int count() {
     return running.size();
+  }
+
+  ReturnPace returns() {
+    return returns;
   }
 
   public MoveRation ration() {
@@ -264,6 +269,8 @@ public final class Moves {
       regions.keepHome(region, from);
     } else if (reason == Reason.OPERATOR || reason == Reason.BALANCE) {
       regions.forgetHome(region);
+    } else if (reason == Reason.RETURN) {
+      returns.onBegun();
     }
     String label = reason == Reason.SICK && !from.health.relieved() ? SLOW : reason.label();
     Loop loop = around.loop();
@@ -301,6 +308,9 @@ public final class Moves {
   private AdminReply end(Region region, Running move, long pauseMicros, String cause) {
     Running ended = running.remove(region);
     Invariant.check(move.equals(ended), "only the move under way ends, and only once");
+    if (move.reason == Reason.RETURN) {
+      returns.onEnded(cause.isEmpty(), pauseMicros);
+    }
     String outcome = cause.isEmpty() ? "done" : "aborted";
     MoveView view = view(region, move, outcome, pauseMicros, cause);
     remember(view);

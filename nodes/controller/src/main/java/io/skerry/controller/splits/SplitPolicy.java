@@ -35,12 +35,16 @@ public final class SplitPolicy {
   private static final double HOT_SHARE_OF_MEAN_NODE = 0.25;
   private static final double HOT_TIMES_OTHER_REGIONS = 3;
 
+  /** Nodes with more regions are asked less often, since both loops look at each. */
+  private static final int SURVEYED_PER_SECOND = 4_000;
+
   private final ControllerContext around;
   private final Roster roster;
   private final RegionMap regions;
   private final Surveys surveys;
   private final Splitter splitter;
   private long enoughAt;
+  private long surveyAt;
   private int turn;
 
   public SplitPolicy(
@@ -106,6 +110,9 @@ public final class SplitPolicy {
       return;
     }
     addRegionsFor(nodes.size());
+    if (around.ticks().now() < surveyAt) {
+      return;
+    }
     List<Member> asked =
         Stream.of(
                 nodes.get(turn++ % nodes.size()),
@@ -113,6 +120,8 @@ public final class SplitPolicy {
                     nodes, Comparator.comparingLong(node -> node.storage.bytesPerSecond())))
             .distinct()
             .toList();
+    int surveyed = asked.stream().mapToInt(node -> node.leads.size()).sum();
+    surveyAt = around.ticks().now() + (long) surveyed * Ticks.PER_SECOND / SURVEYED_PER_SECOND;
     surveys.ask(asked, () -> review(asked));
   }
 

@@ -14,10 +14,12 @@ import io.skerry.controller.process.Ticks;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,20 @@ public final class TopicKeeper {
   /** How long a node must have been up before it is given replicas or leaders just to even out. */
   private static final int STABLE_TICKS = 10 * Ticks.PER_SECOND;
 
+  /**
+   * A store that is slow for all fails whichever node is trying it, and the others only look well.
+   * So a node is given up for that only after a while, and is not trusted again at once.
+   */
+  private static final int STORELESS_TICKS = 15 * Ticks.PER_SECOND;
+
+  private static final int DISTRUST_TICKS = 60 * Ticks.PER_SECOND;
+
+  /** Replicas are evened out only so long after the last change that had a better reason. */
+  private static final int CALM_TICKS = 20 * Ticks.PER_SECOND;
+
+  /** Unless writes wait for longer, zones are mended as fast as replicas are replaced. */
+  private static final long LATE_WRITE_MICROS = 250_000;
+
   /** The followers of a leader that has died say so sooner. */
   private static final int REVIEWS_UNTIL_DEPOSED = 3;
 
@@ -53,6 +69,11 @@ public final class TopicKeeper {
   /** The voters that each topic is working toward. */
   private final Map<Integer, List<Member>> goals = new TreeMap<>();
 
+  /** The topics whose goals only even out. */
+  private final Set<Integer> evening = new HashSet<>();
+
+  private final Map<Member, Long> storelessSince = new HashMap<>();
+  private final Map<Member, Long> distrustedUntil = new HashMap<>();
   private final Map<Member, Integer> copying = new HashMap<>();
 
   /** By topic, for how many reviews running it has been {@link Topics#ledUnheard}. */
@@ -64,6 +85,7 @@ public final class TopicKeeper {
   private final LeaderPlan leaderPlan;
   private final SilentLearners silent;
   private int transfersLeft;
+  private long calmAt;
 
   public TopicKeeper(ControllerContext around, Roster roster) {
     this.around = around;
@@ -82,11 +104,18 @@ public final class TopicKeeper {
           && around.ticks().since(node.presenceChangedAt) > STABLE_TICKS) {
         failingSince.remove(node);
       }
+      if (node.up() && node.storeless) {
+        storelessSince.putIfAbsent(node, around.ticks().now());
+        distrustedUntil.put(node, around.ticks().now() + DISTRUST_TICKS);
+      } else {
+        storelessSince.remove(node);
+      }
     }
     List<Member> usable = roster.usable(Role.LOG);
     silent.review(topics, ids(usable), goals.keySet());
     copying.clear();
     goals.entrySet().removeIf(goal -> !stillWanted(topics, goal.getKey(), goal.getValue()));
+    evening.retainAll(goals.keySet());
     goals.forEach((topic, goal) -> expect(topics, topic, goal));
     @Nullable Member[] planned = plan(topics);
     transfersLeft = settled() ? TRANSFERS_PER_REVIEW : 0;
@@ -111,16 +140,17 @@ public final class TopicKeeper {
       }
       Session session = leader.process.session;
       if (goal != null) {
+        calmAt = evening.contains(topic) ? calmAt : around.ticks().now() + CALM_TICKS;
         List<NodeInfo> voters = goal.stream().map(node -> node.record.info()).toList();
         around
             .link()
             .send(leader.address(), new ControlMessage.Reconfigure(session, topic, voters));
       }
       Member next = null;
-      if (leader.storeless
+      if ((lacksStore(leader) || (leader.storeless && leader.record.drained()))
           && (goal != null || topics.inSync(topic).size() < ClusterSpec.REPLICAS)) {
         // Each change of members goes through the leader's own link to the store.
-        next = successor(topics, topic, leader).filter(node -> !node.storeless).orElse(null);
+        next = successor(topics, topic, leader).filter(node -> !distrusted(node)).orElse(null);
       } else if (goal == null) {
         next = betterLeader(topics, topic, leader, planned[topic]);
       }
@@ -228,7 +258,7 @@ public final class TopicKeeper {
    * unlike a spare.
    */
   private boolean stuck(Topics topics, int topic, Member node) {
-    return (node.storeless
+    return (lacksStore(node)
             || silent.avoids(topic, node)
             || (node.lowOnDisk && overdue(node.lowOnDiskSince)))
         && !topics.voters(topic).contains(node.id())
@@ -272,10 +302,14 @@ public final class TopicKeeper {
       List<Member> rest = without(kept, outgoing);
       boolean repair =
           outgoing.record.drained() || dead(outgoing) || stuck(topics, topic, outgoing);
+      boolean hurries = repair || !roster.writesWaitOver(LATE_WRITE_MICROS);
       Member incoming =
           newcomer(
-              topics, topic, rest, usable, repair ? MAX_REPAIRS_PER_NODE : MAX_SHIFTS_PER_NODE);
+              topics, topic, rest, usable, hurries ? MAX_REPAIRS_PER_NODE : MAX_SHIFTS_PER_NODE);
       if (incoming != null && (repair || improves(topics, topic, rest, outgoing, incoming))) {
+        if (!repair && topics.crowding(rest, outgoing) == topics.crowding(rest, incoming)) {
+          evening.add(topic);
+        }
         return List.of(rest.getFirst(), rest.getLast(), incoming);
       } else if (repair) {
         break;
@@ -339,6 +373,8 @@ public final class TopicKeeper {
     return zoneGain > 0
         || (zoneGain == 0
             && around.settings().balance()
+            && around.ticks().now() >= calmAt
+            && copying.getOrDefault(incoming, 0) < MAX_SHIFTS_PER_NODE
             && topics.replicasOn(outgoing) - topics.replicasOn(incoming) >= 2);
   }
 
@@ -358,7 +394,7 @@ public final class TopicKeeper {
             && topics.count() > 1
             && planned != null
             && !planned.equals(leader)
-            && !planned.storeless
+            && !distrusted(planned)
             && topics.inSync(topic).contains(planned.id())
             && transfersLeft-- > 0;
     return transfers ? planned : null;
@@ -368,7 +404,16 @@ public final class TopicKeeper {
     return topics.inSync(topic).stream()
         .flatMap(id -> Stream.ofNullable(roster.find(id)))
         .filter(node -> mayLead(node) && !node.equals(leader))
-        .min(Comparator.comparing((Member node) -> node.storeless).thenComparingInt(topics::ledBy));
+        .min(Comparator.comparing(this::distrusted).thenComparingInt(topics::ledBy));
+  }
+
+  private boolean lacksStore(Member node) {
+    Long since = storelessSince.get(node);
+    return since != null && around.ticks().since(since) >= STORELESS_TICKS;
+  }
+
+  private boolean distrusted(Member node) {
+    return around.ticks().now() < distrustedUntil.getOrDefault(node, 0L);
   }
 
   private boolean stable(Member node) {
