@@ -124,14 +124,10 @@ public final class JvmOptions {
       List.of("-XX:MaxTrivialSize=35", "-XX:InlineFrequencyRatio=0.02");
 
   /**
-   * A quarter of the usual thresholds. Code that is not optimized updates counters, and where every
-   * wake-up finds the caches cold those cost more than compiling: see journal/cold-loops.md.
+   * The compiler ignores a profile of fewer calls than this share of its threshold of 5,000, and
+   * {@link #TRAINING} ends a profile after 300: see journal/warm-up-and-profiles.md.
    */
-  private static final List<String> OPTIMIZE_SOONER =
-      List.of(
-          "-XX:Tier4InvocationThreshold=1250",
-          "-XX:Tier4MinInvocationThreshold=150",
-          "-XX:Tier4CompileThreshold=4000");
+  private static final String TRUST_TRAINED_PROFILES = "-XX:ProfileMaturityPercentage=4";
 
   /**
    * For the node that a cache is made from. The JVM puts off for 50,000 calls what its training did
@@ -317,7 +313,7 @@ public final class JvmOptions {
       options.addAll(crowded ? LESS_INLINING : INLINING_OF_TRAINED_CODE);
       options.add("-XX:CompileCommand=quiet");
       ALWAYS_INLINED.forEach(method -> options.add("-XX:CompileCommand=inline," + method));
-      options.addAll(crowded ? OPTIMIZE_SOONER : List.of());
+      options.add(TRUST_TRAINED_PROFILES);
       if (System.getProperty("os.name").equals("Linux")) {
         options.add("-XX:+UseTransparentHugePages");
         // The C library keeps the compiler's scratch memory unless it is asked to give it back.
