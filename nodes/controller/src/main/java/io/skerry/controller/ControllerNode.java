@@ -158,6 +158,7 @@ public final class ControllerNode implements Node {
         sawEpoch(heartbeat.session().epoch());
         around.liveness().heard(heartbeat.node(), around.loop().nowNanos());
         around.liveness().setStarved(heartbeat.node(), heartbeat.starved());
+        around.liveness().setReady(heartbeat.node(), heartbeat.ready());
         around.certificates().onHeartbeat(heartbeat);
         if (duty instanceof Standby standby) {
           standby.onHeartbeat(heartbeat);

@@ -479,6 +479,39 @@ class FailoverTest {
   }
 
   @Test
+  void nodesThatStartTogetherMayStallAndComeLateButNotDie() {
+    var cluster = ModelCluster.running(7, 48, 12, STILL);
+    List<SimHost> nodes = cluster.world.hosts(Role.STORAGE);
+    nodes.forEach(SimHost::kill);
+    cluster.restartControllers();
+    cluster.run(2_000);
+    cluster.start = Duration.ofSeconds(40);
+    for (SimHost node : nodes) {
+      cluster.start(node);
+      cluster.run(node.id().equals(nodes.get(10).id()) ? 7_000 : 1_500);
+    }
+    cluster.awaitServed(2_000);
+    long epochs = cluster.epochs();
+    for (int i = 0; i < 16; i++) {
+      cluster.world.host("g1").post(cluster.gateway::complainOfSilence);
+      cluster.world.network().cut("s1", "g1");
+      if (i % 4 == 0) {
+        cluster.stall("s" + (2 + i / 4));
+      }
+      cluster.run(1_000);
+    }
+    cluster.world.network().heal();
+    assertThat(cluster.epochs()).isEqualTo(epochs);
+    assertThat(cluster.counts()).containsOnly(4);
+
+    cluster.world.host("s7").kill();
+    cluster.awaitServed(500);
+    cluster.run(60_000);
+    cluster.world.host("s8").pause();
+    cluster.awaitServed(2_000);
+  }
+
+  @Test
   void givesUpOnANodeThatCannotHear() {
     var cluster = ModelCluster.running(8, 12, 3, STILL);
     cluster.controllers.keySet().forEach(id -> cluster.world.network().cut(id, "s2"));

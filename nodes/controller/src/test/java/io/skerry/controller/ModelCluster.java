@@ -38,6 +38,7 @@ final class ModelCluster {
   final Map<String, GatewayLink> gateways = new TreeMap<>();
   final List<GatewayIdentity> identities = new ArrayList<>();
   Duration catchUp = Duration.ofMillis(50);
+  Duration start = Duration.ZERO;
   long pauseMicros = 1500;
   GatewayLink gateway;
   long regionsMeasured;

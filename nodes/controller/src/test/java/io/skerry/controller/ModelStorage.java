@@ -117,7 +117,8 @@ final class ModelStorage implements StorageLink.Listener {
     this.context = context;
     log = new LogClient(context);
     link = new StorageLink(context, new StoreMonitor(context), this);
-    link.setReady(true);
+    context.loop().after(cluster.start, () -> link.setReady(true));
+    link.setReady(cluster.start.isZero());
   }
 
   long epochOf(int region) {

@@ -57,6 +57,9 @@ public final class RollCall {
   }
 
   public void everySecond() {
+    if (around.liveness().mostAreStarting()) {
+      absentByGateway.values().forEach(Set::clear);
+    }
     judge();
     judgeLinks();
     absentByGateway.clear();

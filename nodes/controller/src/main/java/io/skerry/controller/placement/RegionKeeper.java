@@ -131,6 +131,9 @@ public final class RegionKeeper {
 
     boolean joined = !anyJoining || ticksWithANodeUp == JOINING_TICKS;
     long lull = Math.max(lullTicks(up, missing), Founding.lullTicks(around.cluster()));
+    // The longer the others took to come, the further behind them the slowest machines are.
+    lull =
+        Math.max(lull, Math.min(around.liveness().ticksOfArrivals(), GATHERING_LULL_TICKS_MAX) / 2);
     boolean noMoreAreComing =
         around.liveness().ticksSinceStorageArrived() > lull
             && (!hushed || ticksHeardSinceHush >= JOINING_TICKS);

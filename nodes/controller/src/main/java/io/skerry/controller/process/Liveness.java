@@ -46,6 +46,8 @@ public final class Liveness {
   private static final double SILENCE_MEMORY_NANOS = 4e9;
   private static final double STUTTER_SHARE = 2.0 / 3;
 
+  private static final int ARRIVALS_APART_TICKS = 15 * Ticks.PER_SECOND;
+
   /** The nodes of one role on one machine. They do the same work, so they starve together. */
   private record Crew(String machine, Role role) {}
 
@@ -62,6 +64,10 @@ public final class Liveness {
 
     long excusedUntil;
     boolean starved;
+    boolean ready = true;
+
+    /** When it was first heard to be unready. A storage node is so only after its start. */
+    long startedAt = Integer.MIN_VALUE;
 
     /** When it last shared in a general lack of CPU. */
     long shortAt = Integer.MIN_VALUE;
@@ -79,6 +85,7 @@ public final class Liveness {
 
   private final Ticks ticks;
   private final long timeoutTicks;
+  private final MassStart massStart;
   private final Map<String, Pulse> pulses = new LinkedHashMap<>();
   private final Map<Address, Pulse> byAddress = new HashMap<>();
   private final List<Places> machinesAndZones;
@@ -89,12 +96,14 @@ public final class Liveness {
   private long stallTicks;
   private long stallSeenAt;
   private long storageArrivedAt;
+  private long arrivalsBeganAt;
   private long lenientUntil;
   private boolean shortOfCpu;
 
   public Liveness(Ticks ticks, Duration timeout) {
     this.ticks = ticks;
     timeoutTicks = Ticks.of(timeout);
+    massStart = new MassStart(ticks);
     machinesAndZones =
         List.of(
             new Places(ticks, node -> node.address().host(), timeoutTicks),
@@ -137,6 +146,8 @@ public final class Liveness {
       arrived.clear();
     }
     if (arrived.add(id)) {
+      boolean first = arrived.size() == 1 || ticks.since(storageArrivedAt) > ARRIVALS_APART_TICKS;
+      arrivalsBeganAt = first ? ticks.now() : arrivalsBeganAt;
       storageArrivedAt = ticks.now();
     }
   }
@@ -144,6 +155,18 @@ public final class Liveness {
   /** Notes whether a node that has just been {@link #heard} waits long for a core. */
   public void setStarved(NodeInfo node, boolean starved) {
     Objects.requireNonNull(pulses.get(node.id())).starved = starved;
+  }
+
+  /** The same for whether it has caught up. */
+  public void setReady(NodeInfo node, boolean ready) {
+    Pulse pulse = Objects.requireNonNull(pulses.get(node.id()));
+    pulse.startedAt = pulse.ready && !ready ? ticks.now() : pulse.startedAt;
+    pulse.ready = ready;
+  }
+
+  /** See {@link MassStart}. All storage nodes meanwhile count as having {@link #lackedCpu}. */
+  public boolean mostAreStarting() {
+    return massStart.underWay();
   }
 
   public boolean starved(String id) {
@@ -233,6 +256,11 @@ public final class Liveness {
     return ticks.since(storageArrivedAt);
   }
 
+  /** For how long storage nodes had kept arriving by then. */
+  public long ticksOfArrivals() {
+    return storageArrivedAt - arrivalsBeganAt;
+  }
+
   /** The timeout, stretched by up to half if live nodes have lately been late. */
   public long patience() {
     boolean recent = ticks.since(stallSeenAt) < STALL_MEMORY_TICKS;
@@ -286,7 +314,7 @@ public final class Liveness {
    */
   public boolean stuttersAlone(String id) {
     Pulse pulse = pulses.get(id);
-    if (pulse == null || pulse.starved || pulse.silentShare <= STUTTER_SHARE) {
+    if (pulse == null || pulse.starved || pulse.silentShare <= STUTTER_SHARE || mostAreStarting()) {
       return false;
     }
     List<Pulse> peers =
@@ -303,6 +331,7 @@ public final class Liveness {
   public void tick() {
     List<Pulse> live = pulses.values().stream().filter(pulse -> pulse.alive).toList();
     judgeCpu(live);
+    judgeStart(live.stream().filter(pulse -> pulse.node.role() == Role.STORAGE).toList());
     // When most nodes go quiet together, the likelier cause is this controller's own network.
     if (3 * live.stream().filter(this::quiet).count() > 2L * live.size()) {
       lenientUntil = ticks.now() + patience();
@@ -311,8 +340,20 @@ public final class Liveness {
       pulse.alive =
           ticks.since(pulse.heardAt) <= longestSilence(pulse) || ticks.now() < pulse.excusedUntil;
     }
-    for (Places places : machinesAndZones) {
-      places.silent().forEach(place -> judge(places, place));
+    if (!mostAreStarting()) {
+      machinesAndZones.forEach(places -> places.silent().forEach(place -> judge(places, place)));
+    }
+  }
+
+  private void judgeStart(List<Pulse> storage) {
+    List<Pulse> young =
+        storage.stream()
+            .filter(pulse -> ticks.since(pulse.startedAt) < MassStart.YOUNG_TICKS)
+            .toList();
+    massStart.review(
+        storage.size(), young.size(), young.stream().filter(pulse -> !pulse.ready).count());
+    if (mostAreStarting()) {
+      storage.forEach(pulse -> pulse.shortAt = ticks.now());
     }
   }
 
