@@ -125,7 +125,8 @@ public final class JvmOptions {
 
   /**
    * The compiler ignores a profile of fewer calls than this share of its threshold of 5,000, and
-   * {@link #TRAINING} ends a profile after 300: see journal/warm-up-and-profiles.md.
+   * {@link #TRAINING} ends a profile after 300. Without {@link #LESS_INLINING}, trusting them makes
+   * a warm-up three to six times as long: see journal/warm-up-and-profiles.md.
    */
   private static final String TRUST_TRAINED_PROFILES = "-XX:ProfileMaturityPercentage=4";
 
@@ -313,7 +314,7 @@ public final class JvmOptions {
       options.addAll(crowded ? LESS_INLINING : INLINING_OF_TRAINED_CODE);
       options.add("-XX:CompileCommand=quiet");
       ALWAYS_INLINED.forEach(method -> options.add("-XX:CompileCommand=inline," + method));
-      options.add(TRUST_TRAINED_PROFILES);
+      options.addAll(crowded ? List.of(TRUST_TRAINED_PROFILES) : List.of());
       if (System.getProperty("os.name").equals("Linux")) {
         options.add("-XX:+UseTransparentHugePages");
         // The C library keeps the compiler's scratch memory unless it is asked to give it back.
