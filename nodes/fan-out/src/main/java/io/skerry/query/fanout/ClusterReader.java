@@ -45,6 +45,7 @@ public final class ClusterReader {
   final LongSupplier settingsVersion;
   final Runnable onSilence;
   final Admission admission;
+  final NodeSlots slots = new NodeSlots();
   final ReadIndexRounds confirmations;
   final SummaryCopies summaries;
 
@@ -140,7 +141,11 @@ public final class ClusterReader {
   }
 
   void forget(long id) {
-    scans.remove(id);
+    NodeScan scan = scans.remove(id);
+    if (scan != null && scan.slot != null) {
+      NodeSlots.Key slot = scan.slot;
+      loop.post(() -> slots.release(slot));
+    }
   }
 
   private void forEachScan(Consumer<NodeScan> action) {

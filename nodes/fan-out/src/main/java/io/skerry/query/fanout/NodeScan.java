@@ -38,6 +38,7 @@ final class NodeScan {
   private static final Duration FOLLOWERS_STORE_PATIENCE = Duration.ofSeconds(3);
 
   final Address node;
+  final NodeSlots.@Nullable Key slot;
   private final Read read;
   private final ReadMessage.Open open;
 
@@ -83,6 +84,13 @@ final class NodeScan {
     }
     this.read = read;
     this.node = node;
+    slot =
+        read.request.streaming()
+            ? null
+            : NodeSlots.Key.of(node, read.request.client(), regions.length);
+    if (slot != null) {
+      read.reader.slots.take(slot);
+    }
     for (int region : regions) {
       owed.set(region);
     }
@@ -139,9 +147,7 @@ final class NodeScan {
         } else if (turn != null) {
           turn.onScanPending(working.delayMicros());
         }
-        if (working.queued()) {
-          read.places.onQueuedByNode();
-        } else if (working.storeSilentNanos() >= FOLLOWERS_STORE_PATIENCE.toNanos()
+        if (working.storeSilentNanos() >= FOLLOWERS_STORE_PATIENCE.toNanos()
             && mayLeaveFollower()) {
           abandon("its object store does not answer", 0);
         }
