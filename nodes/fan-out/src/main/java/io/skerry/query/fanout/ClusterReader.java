@@ -45,7 +45,6 @@ public final class ClusterReader {
   final LongSupplier settingsVersion;
   final Runnable onSilence;
   final Admission admission;
-  final NodeSlots slots = new NodeSlots();
   final ReadIndexRounds confirmations;
   final SummaryCopies summaries;
 
@@ -141,11 +140,7 @@ public final class ClusterReader {
   }
 
   void forget(long id) {
-    NodeScan scan = scans.remove(id);
-    if (scan != null && scan.slot != null) {
-      NodeSlots.Key slot = scan.slot;
-      loop.post(() -> slots.release(slot));
-    }
+    scans.remove(id);
   }
 
   private void forEachScan(Consumer<NodeScan> action) {

@@ -38,7 +38,6 @@ final class NodeScan {
   private static final Duration FOLLOWERS_STORE_PATIENCE = Duration.ofSeconds(3);
 
   final Address node;
-  final NodeSlots.@Nullable Key slot;
   private final Read read;
   private final ReadMessage.Open open;
 
@@ -84,13 +83,6 @@ final class NodeScan {
     }
     this.read = read;
     this.node = node;
-    slot =
-        read.request.streaming()
-            ? null
-            : NodeSlots.Key.of(node, read.request.client(), regions.length);
-    if (slot != null) {
-      read.reader.slots.take(slot);
-    }
     for (int region : regions) {
       owed.set(region);
     }
@@ -147,7 +139,9 @@ final class NodeScan {
         } else if (turn != null) {
           turn.onScanPending(working.delayMicros());
         }
-        if (working.storeSilentNanos() >= FOLLOWERS_STORE_PATIENCE.toNanos()
+        if (working.queued()) {
+          read.places.onQueuedByNode();
+        } else if (working.storeSilentNanos() >= FOLLOWERS_STORE_PATIENCE.toNanos()
             && mayLeaveFollower()) {
           abandon("its object store does not answer", 0);
         }

@@ -21,13 +21,10 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +75,6 @@ public final class Read {
   /** A stream's regions, by the node that is to be asked. Nodes take turns. */
   private final SequencedMap<Address, Deque<Integer>> ready = new LinkedHashMap<>();
 
-  private final List<NodeSlots.Waiter> waiters = new ArrayList<>();
   private final List<NodeScan> scans = new ArrayList<>();
   private final Map<Integer, Trouble> troubles = new HashMap<>();
 
@@ -129,40 +125,9 @@ public final class Read {
   }
 
   private void awaitFirstTurn() {
-    if (!over && (request.streaming() || request.concurrentMax() > 0)) {
+    if (!over) {
       places.awaitFirstTurn(areFew(request.regions()), this::askFirst);
-    } else if (!over) {
-      wanted = reader.summaries.mayMatch(afterSplits(request.regions()), request.sought(), round);
-      awaitSlots(() -> wanted, () -> ask(wanted, null));
     }
-  }
-
-  private void awaitSlots(Supplier<int[]> regions, Runnable begin) {
-    var waiter = reader.slots.new Waiter(request.client(), () -> slotsFor(regions.get()), begin);
-    waiters.add(waiter);
-    waiter.tryToBegin();
-    if (waiter.isWaiting()) {
-      reader.loop.after(
-          Duration.ofSeconds(request.client().rank().isUrgent() ? 25 : 5),
-          () -> {
-            if (waiter.isWaiting()) {
-              places.onRefused("the cluster is overloaded: a storage node has too many reads");
-            }
-          });
-    }
-  }
-
-  private Set<NodeSlots.Key> slotsFor(int[] regions) {
-    Map<Address, Integer> counts = new LinkedHashMap<>();
-    for (int region : afterSplits(regions)) {
-      Address node = choose(region);
-      if (node != null) {
-        counts.merge(node, 1, Integer::sum);
-      }
-    }
-    Set<NodeSlots.Key> keys = new LinkedHashSet<>();
-    counts.forEach((node, count) -> keys.add(NodeSlots.Key.of(node, request.client(), count)));
-    return keys;
   }
 
   private void askFirst(Admission.Turn turn) {
@@ -240,7 +205,6 @@ public final class Read {
     reader.streams -= request.streaming() && !over ? 1 : 0;
     over = true;
     places.leave();
-    waiters.forEach(NodeSlots.Waiter::leave);
   }
 
   /**
@@ -483,7 +447,7 @@ public final class Read {
     if (request.streaming()) {
       askAgain(null);
     } else {
-      awaitSlots(() -> toArray(rested), () -> askAgain(null));
+      places.awaitRetryTurn(areFew(toArray(rested)), this::askAgain);
     }
   }
 
