@@ -17,6 +17,7 @@ import io.skerry.testkit.SimHost;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -238,6 +239,23 @@ class AdmissionTest {
 
     assertAllAnswered(List.of(rule));
     assertThat(rule.wasQueued).isFalse();
+  }
+
+  /** As after a zone's loss: every node replays, and is so busy that the window has narrowed. */
+  @Test
+  void rulesDoNotQueueBehindReadsThatWaitForAReplay() {
+    test.nodes.forEach(test::starve);
+    assertAllAnswered(burst(ABSENT, BOARDS, 0, 40));
+    IntStream.range(0, ReadWorld.REGIONS).forEach(test.replaying::add);
+
+    List<Outcome> boards = burst(ABSENT, BOARDS, 0, 40);
+    List<Outcome> rules = burst(ABSENT, RULES, 0, 60);
+    test.world.runFor(ofSeconds(8));
+    test.replaying.clear();
+
+    assertAllAnswered(rules);
+    assertThat(rules).allMatch(rule -> rule.cost.queuedNanos() < ofSeconds(2).toNanos());
+    assertAllAnswered(boards);
   }
 
   @Test

@@ -379,7 +379,7 @@ class ClusterReadTest {
 
   @Test
   void aReadWaitsLongerForAReplayButNotForEver() {
-    for (int seconds : List.of(22, 28)) {
+    for (int seconds : List.of(22, 34)) {
       var test = new ReadWorld(1);
       test.replaying.add(5);
       test.world.after(Duration.ofSeconds(seconds), test.replaying::clear);

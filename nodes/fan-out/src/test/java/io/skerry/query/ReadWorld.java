@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.ObjectStore;
@@ -36,6 +37,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -239,20 +241,33 @@ final class ReadWorld {
             context ->
                 new ReadService(
                     context,
-                    (asked, onDone) ->
-                        context
-                            .loop()
-                            .after(
-                                Duration.ofMillis(1),
-                                () ->
-                                    onDone.accept(
-                                        pin(node, context.store(), asked.regions(), open))),
+                    sourceOf(node, context, open),
                     new ResultCache(
                         ReadSettings.tiny().resultCacheBytes(),
                         context.loop()::nowNanos,
                         context.metrics()),
                     ReadSettings.tiny()));
     services.put(node.id(), service);
+  }
+
+  private RegionSource sourceOf(SimHost node, NodeContext context, int[] open) {
+    return new RegionSource() {
+      @Override
+      public void pin(Request asked, Consumer<List<Answer>> onDone) {
+        context
+            .loop()
+            .after(
+                Duration.ofMillis(replaysAny(asked.regions()) ? 3_000 : 1),
+                () ->
+                    onDone.accept(
+                        ReadWorld.this.pin(node, context.store(), asked.regions(), open)));
+      }
+
+      @Override
+      public boolean replaysAny(int[] regions) {
+        return Arrays.stream(regions).anyMatch(replaying::contains);
+      }
+    };
   }
 
   /** Stops a node as SIGTERM does, once its regions have been moved. */

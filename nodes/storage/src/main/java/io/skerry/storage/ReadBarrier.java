@@ -68,6 +68,19 @@ final class ReadBarrier implements RegionSource {
   }
 
   @Override
+  public boolean replaysAny(int[] ids) {
+    for (int id : ids) {
+      Region region = regions.get(id);
+      if (region != null
+          && region.role() instanceof Leader leader
+          && (leader.replaying() || leader.lacksManifest())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
   public boolean isRecovering() {
     return warmer.isRecovering();
   }

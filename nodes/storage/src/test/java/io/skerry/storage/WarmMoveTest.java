@@ -93,6 +93,23 @@ class WarmMoveTest {
   }
 
   @Test
+  void anHeirSaysThatItReplaysUntilItHasItsManifest() {
+    rig.world.store().delayGets(key -> key.endsWith(".manifest"), Duration.ofSeconds(5));
+    RegionSource reads = rig.node("s2").regionSource();
+    List<RegionSource.Answer> answers = new ArrayList<>();
+
+    rig.lead("s2", 0);
+    rig.host("s2").post(() -> reads.pin(new int[] {0}, false, answers::addAll));
+    rig.runMillis(3_100);
+    assertThat(reads.replaysAny(new int[] {1, 0})).isTrue();
+    assertThat(answers)
+        .containsExactly(RegionSource.NotHere.replayedBy(rig.host("s2").info().address(), 0));
+
+    rig.runMillis(5_000);
+    assertThat(reads.replaysAny(new int[] {1, 0})).isFalse();
+  }
+
+  @Test
   void filesThatHangHoldUpAnHeirsDashboardsOnlyBriefly() {
     rig.world.store().delayGets(this::isFile, Duration.ofHours(1));
 

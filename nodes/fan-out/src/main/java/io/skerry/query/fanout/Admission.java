@@ -140,7 +140,7 @@ final class Admission {
   private final Metrics.Gauge delayGauge;
   private final Map<String, Lane> byToken = new LinkedHashMap<>();
   private final AdmissionWindow narrow = new AdmissionWindow(8, 16, 24);
-  private final AdmissionWindow wide = new AdmissionWindow(2, 8, 2);
+  private final AdmissionWindow wide = new AdmissionWindow(2, 8, 8);
   private final Lane longReads =
       new Lane(
           0,

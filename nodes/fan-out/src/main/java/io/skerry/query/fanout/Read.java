@@ -59,7 +59,7 @@ public final class Read {
    */
   private static final long ATTEMPT_NANOS_MAX = ReadSettings.PATIENCE.toNanos() / 4;
 
-  /** A replay ends by itself. This is just short of a query's usual deadline, which says less. */
+  /** A replay ends by itself, so it gets about as long as a query's usual deadline. */
   static final Duration PATIENCE_WITH_REPLAY = Duration.ofSeconds(25);
 
   /** A region's failed attempts so far, the time of the last, and the patience they have used. */

@@ -36,6 +36,11 @@ public interface RegionSource {
     return List.of();
   }
 
+  /** Whether it leads any of these regions, and has yet to replay what an earlier leader logged. */
+  default boolean replaysAny(int[] regions) {
+    return false;
+  }
+
   /** Whether it needs the object store for regions that have failed over to it. */
   default boolean isRecovering() {
     return false;

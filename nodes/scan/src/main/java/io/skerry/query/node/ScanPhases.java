@@ -62,6 +62,10 @@ final class ScanPhases {
     return nanos[phase.ordinal()];
   }
 
+  boolean isIn(Phase phase) {
+    return current == phase;
+  }
+
   /** For how long it has now been waiting for a place or a turn. */
   long waitNanos() {
     return current == Phase.ADMISSION || current == Phase.LANE ? loop.nowNanos() - sinceNanos : 0;

@@ -52,7 +52,10 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
   private boolean cached;
   private boolean prefetched;
   private boolean provedLong;
+
+  /** Or a replay. Either wait takes no core, and so need not hold a turn at the gateway. */
   private boolean neededStore;
+
   private int silentSeconds;
   private int stalledSeconds;
   private boolean ended;
@@ -124,6 +127,12 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
   private void begin(@Nullable ScanQueue admittedBy) {
     phases.enter(Phase.PINNING);
     services.regions().pin(wanted, answers -> onPinned(answers, admittedBy));
+    // Dashboards keep their turns, so that few are open when the replay ends.
+    if (client.rank().isUrgent()
+        && phases.isIn(Phase.PINNING)
+        && services.regions().replaysAny(wanted.regions())) {
+      onNeedsStore();
+    }
   }
 
   private void onPinned(List<RegionSource.Answer> answers, @Nullable ScanQueue admittedBy) {
