@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.control.wire.RegionOrder;
+import io.skerry.logclient.LogMessage;
 import io.skerry.lsm.FileInfo;
 import io.skerry.query.node.RegionSource;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.storage.region.Role;
 import io.skerry.storage.services.StorageSettings;
+import io.skerry.testkit.SimNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,8 +95,12 @@ class WarmMoveTest {
   }
 
   @Test
-  void anHeirSaysThatItReplaysUntilItHasItsManifest() {
-    rig.world.store().delayGets(key -> key.endsWith(".manifest"), Duration.ofSeconds(5));
+  void anHeirSaysThatItReplaysUntilItIsLevel() {
+    rig.write(0, 1, 0);
+    SimNetwork.Filter noPages =
+        (_, _, message) ->
+            !(message instanceof LogMessage.Entries page && page.entries().length() > 0);
+    rig.world.network().addFilter(noPages);
     RegionSource reads = rig.node("s2").regionSource();
     List<RegionSource.Answer> answers = new ArrayList<>();
 
@@ -105,8 +111,8 @@ class WarmMoveTest {
     assertThat(answers)
         .containsExactly(RegionSource.NotHere.replayedBy(rig.host("s2").info().address(), 0));
 
-    rig.runMillis(5_000);
-    assertThat(reads.replaysAny(new int[] {1, 0})).isFalse();
+    rig.world.network().removeFilter(noPages);
+    rig.await("the replay", () -> !reads.replaysAny(new int[] {1, 0}));
   }
 
   @Test
