@@ -101,10 +101,10 @@ def server(command, health_url, log):
 
 
 @contextlib.contextmanager
-def slow_store(work, bucket):
+def slow_store(work, bucket, relay=SlowStore):
     """Yields the relay in front of a MinIO in WORK. Clusters that start meanwhile find it as s3://BUCKET."""
     (work / "s3" / bucket).mkdir(parents=True, exist_ok=True)
-    store = SlowStore(free_port())
+    store = relay(free_port())
     keys = dict.fromkeys(["MINIO_ROOT_USER", "MINIO_ROOT_PASSWORD", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"], "benchmark")
     os.environ.update(keys, MINIO_UPDATE="off", MINIO_BROWSER="off", MINIO_CALLHOME_ENABLE="off",
                       AWS_EC2_METADATA_DISABLED="true", AWS_ENDPOINT_URL_S3=f"http://127.0.0.1:{store.port}")
