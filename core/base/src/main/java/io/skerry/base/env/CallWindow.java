@@ -114,6 +114,17 @@ public final class CallWindow {
       }
     }
 
+    /**
+     * Whether its silence is likely that of a queue, in which a second copy would only wait too:
+     * the store has lately been behind, or is still answering the calls before it.
+     */
+    public boolean seemsQueued(long nowNanos) {
+      return isWary(nowNanos)
+          || (!isOvertaken()
+              && answeredNanos - beganNanos > 0
+              && nowNanos - answeredNanos < QUICK_NANOS);
+    }
+
     private boolean isOvertaken() {
       return number < latestQuick;
     }
@@ -179,8 +190,8 @@ public final class CallWindow {
     return (int) size;
   }
 
-  /** Whether the store has lately been behind, so that no call should be sent twice. */
-  public boolean isWary(long nowNanos) {
+  /** Whether the store has lately been behind. */
+  private boolean isWary(long nowNanos) {
     return nowNanos - shrunkNanos < WARY_NANOS;
   }
 

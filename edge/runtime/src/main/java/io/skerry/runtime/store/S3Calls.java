@@ -272,7 +272,7 @@ final class S3Calls {
       CallWindow.Call turn = turns.await(deadlineNanos - askedNanos);
       queuedNanos = Math.max(0, System.nanoTime() - askedNanos - turns.silentNanos());
       sent = true;
-      Hedge<Reply> hedge = hedged ? hedge() : null;
+      Hedge<Reply> hedge = hedged ? hedge(turn) : null;
       try (hedge) {
         try {
           return runAndReport(turn, refusedBefore);
@@ -287,9 +287,9 @@ final class S3Calls {
       }
     }
 
-    private Hedge<Reply> hedge() {
+    private Hedge<Reply> hedge(CallWindow.Call turn) {
       Callable<Reply> repeat = () -> new Attempt(forRetries, request, Slice.EMPTY, patience).run();
-      LongSupplier silence = () -> turns.isWary() ? 0 : transfer.silentNanos();
+      LongSupplier silence = () -> turns.seemsQueued(turn) ? 0 : transfer.silentNanos();
       return new Hedge<>(exchange, silence, repeat, repeats, ALARMS);
     }
 

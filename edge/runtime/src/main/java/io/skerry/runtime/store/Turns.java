@@ -60,8 +60,8 @@ final class Turns {
     size.set(window.size());
   }
 
-  synchronized boolean isWary() {
-    return window.isWary(System.nanoTime());
+  synchronized boolean seemsQueued(CallWindow.Call call) {
+    return call.seemsQueued(System.nanoTime());
   }
 
   private synchronized CallWindow.Call ask(CountDownLatch turn) {
