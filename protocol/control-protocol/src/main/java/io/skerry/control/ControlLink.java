@@ -2,9 +2,9 @@ package io.skerry.control;
 
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.FormatLevel;
+import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeContext;
-import io.skerry.base.cluster.NodeDirectory;
-import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.NodeSearch;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.Address;
@@ -48,7 +48,7 @@ public abstract class ControlLink {
 
   private static final Logger LOG = LoggerFactory.getLogger(ControlLink.class);
 
-  private record Found(List<NodeInfo> controllers, ClusterSettings settings) {}
+  private record Found(List<Incarnation> controllers, ClusterSettings settings) {}
 
   protected final NodeContext context;
   private final Network.Channel<ControlMessage> channel;
@@ -72,12 +72,14 @@ public abstract class ControlLink {
   private long beats;
   private int silentBeats;
   private boolean controllerWantsRelief;
+  private final NodeSearch search;
   private boolean searching;
   private boolean ready;
   private boolean leaving;
 
   protected ControlLink(NodeContext context) {
     this.context = context;
+    search = new NodeSearch(context, Role.CONTROLLER, List.of());
     starvation = new Starvation(context.loop());
     clockOriginNanos = context.loop().wallMillis() * 1_000_000 - context.loop().nowNanos();
     lease = new SettingsLease(context, this);
@@ -407,7 +409,7 @@ public abstract class ControlLink {
 
   /** Controllers need no search: the log tells them which one is active. */
   private void search() {
-    if (searching || context.self().role() == Role.CONTROLLER) {
+    if (searching || !search.isDue() || context.self().role() == Role.CONTROLLER) {
       return;
     }
     searching = true;
@@ -418,12 +420,13 @@ public abstract class ControlLink {
             Loop.Pool.IO,
             () ->
                 new Found(
-                    NodeDirectory.list(context.store(), Role.CONTROLLER),
+                    search.list(),
                     withSettings ? SettingsStore.load(context.store()) : ClusterSettings.NONE),
             found -> {
               searching = false;
               adopt(found.settings);
-              found.controllers.forEach(controller -> addController(controller.address()));
+              search.onListed(found.controllers);
+              found.controllers.forEach(start -> addController(start.node().address()));
             },
             failure -> {
               searching = false;
