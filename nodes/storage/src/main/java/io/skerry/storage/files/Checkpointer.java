@@ -495,6 +495,7 @@ public final class Checkpointer {
       return;
     }
     String key = ManifestProofs.keyOf(manifest);
+    Runnable timed = workers.uploader().timeEmptyPut();
     upload(
         Loop.Pool.UPLOAD,
         StoreNeed.MANIFEST.of(
@@ -502,7 +503,10 @@ public final class Checkpointer {
               services.context().store().put(key, Slice.EMPTY);
               return key;
             }),
-        _ -> onProven.run(),
+        _ -> {
+          timed.run();
+          onProven.run();
+        },
         failure -> {
           putInDoubt = true;
           report(List.of(key), failure);

@@ -4,9 +4,9 @@ package io.skerry.storage.files;
  * How many uploads run at once. A small file's upload is mostly latency, so more at once cost
  * nothing. On a link that is full they only make each other slower, and hold up manifests.
  *
- * <p>So the window grows by one for each upload that filled it and was not slowed, and halves when
- * one is. With a store that takes 50 ms a call, a backlog of small files goes up at 640 a second
- * and not 80. On a full link it stays between four and eight.
+ * <p>So the window grows by one for each upload that half filled it, as one region may, and was not
+ * slowed, and halves when one is. With a store that takes 50 ms a call, a backlog of small files
+ * goes up at 640 a second and not 80. On a full link it stays between four and eight.
  */
 final class UploadWindow {
   static final int SLOTS_MIN = 4;
@@ -33,7 +33,7 @@ final class UploadWindow {
     }
     if (nanos > Math.clamp(usualNanos * 3 / 2, QUICK_NANOS, SLOW_NANOS)) {
       onFailed();
-    } else if (2 * running > slots) {
+    } else if (2 * running + 1 >= slots) {
       slots = Math.min(SLOTS_MAX, slots + 1);
     }
   }

@@ -67,6 +67,10 @@ public final class Uploader {
   private long servedBytes;
   private int running;
   private long runningBytes;
+
+  /** What a put takes apart from its bytes. That much of an upload's time fills no link. */
+  private long latencyNanos;
+
   private int failuresInARow;
   private int lastFailedRegion;
   private boolean severalFailed;
@@ -96,6 +100,16 @@ public final class Uploader {
     if (queue.size() > UploadWindow.SLOTS_MAX) {
       fillSlots();
     }
+  }
+
+  /** Times the put of an empty object, until the result is run. */
+  Runnable timeEmptyPut() {
+    long startNanos = services.loop().nowNanos();
+    boolean alone = running == 0;
+    return () -> {
+      long nanos = services.loop().nowNanos() - startNanos;
+      latencyNanos = alone && running == 0 ? nanos : Math.min(latencyNanos, nanos);
+    };
   }
 
   /** Whether files wait for a slot, so that the store's bandwidth should be left to them. */
@@ -269,7 +283,7 @@ public final class Uploader {
           }
           failuresInARow = 0;
           turn.hasUploaded = true;
-          turn.slow = nanos > SLOW_NANOS;
+          turn.slow = nanos > latencyNanos + SLOW_NANOS;
           turn.failuresInARow = 0;
           settledDoubts = doubts;
           turn.backoff.reset();
