@@ -3,6 +3,7 @@ package io.skerry.storage;
 import io.skerry.base.env.Loop;
 import io.skerry.storage.data.Snapshots;
 import io.skerry.storage.manifest.Manifest;
+import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.region.Leader;
 import io.skerry.storage.region.Region;
 import io.skerry.storage.region.Regions;
@@ -151,6 +152,9 @@ final class CacheSweeper {
   private void sweep() {
     Set<String> wanted = listedFiles();
     regions.all().forEach(region -> wanted.addAll(region.data().manifest().objects()));
+    regions
+        .all()
+        .forEach(region -> ObjectKeys.resultsOf(region.data().checkpoint()).ifPresent(wanted::add));
     wanted.addAll(snapshots.filesInUse());
     List<String> toOpen =
         regions.all().stream().flatMap(region -> region.data().objectsToOpen().stream()).toList();

@@ -134,7 +134,8 @@ public final class KeptObjects {
     cache.keepUnlessSwept(key, 0, copy.slice(), sweepsBefore);
   }
 
-  private Optional<byte[]> read(String key) {
+  /** A copy, if it is here and sound. */
+  public Optional<byte[]> read(String key) {
     Optional<byte[]> content =
         header(key)
             .flatMap(

@@ -41,6 +41,7 @@ public final class Janitor {
   private static final int MAX_QUEUED = 200_000;
   private static final int DELETES_PER_JOB = 256;
   private static final int URGENT_SWEEPS_AT_ONCE = 4;
+  private static final int FEW_SWEEPS = 16;
 
   /** Deletions fall due only this often, so that they share their requests. */
   private static final int ROUNDS_PER_DELAY = 5;
@@ -77,12 +78,14 @@ public final class Janitor {
   /** When each hold of the latest listing was first seen. */
   private final Map<String, Long> holdSeenNanos = new HashMap<>();
 
+  private long restsUntilNanos;
   private int jobs;
   private boolean deletedLast;
 
   public Janitor(Services services, Snapshots snapshots) {
     this.services = services;
     this.snapshots = snapshots;
+    restsUntilNanos = services.loop().nowNanos();
   }
 
   void deleteLater(String key) {
@@ -180,12 +183,25 @@ public final class Janitor {
             }
           });
     }
-    while (jobs == 0 && !sweeps.isEmpty() && sweeps.firstEntry().getValue().dueNanos - now <= 0) {
+    while (jobs == 0
+        && restsUntilNanos - now <= 0
+        && !sweeps.isEmpty()
+        && sweeps.firstEntry().getValue().dueNanos - now <= 0) {
       Checkpointer region = sweeps.pollFirstEntry().getValue().region;
       if (!region.closed()) {
+        restsUntilNanos = now + restNanos();
         sweep(region, false, _ -> true, _ -> {}, () -> sweepLater(region));
       }
     }
+  }
+
+  /**
+   * All nodes queue their sweeps together, after a start or a zone's loss and in rounds from then
+   * on. So a long queue is spread over a few deletion delays.
+   */
+  private long restNanos() {
+    long delay = services.settings().deletionDelay().toNanos();
+    return sweeps.size() < FEW_SWEEPS ? 0 : 2 * delay / Math.max(4 * FEW_SWEEPS, sweeps.size());
   }
 
   /** The next objects that are due. Those still being read wait for another delay. */

@@ -11,6 +11,7 @@ import io.skerry.query.cache.StoredResults;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.services.Services;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -60,6 +61,9 @@ public final class ResultKeeper {
 
   /** For each region, the checkpoint whose results are in the store or may be. */
   private final Map<Integer, Checkpoint> storedFor = new HashMap<>();
+
+  /** For each region that is moving here, the checkpoint whose results its leader has sent. */
+  private final Map<Integer, Checkpoint> handedFor = new HashMap<>();
 
   private final SequencedMap<Integer, Runnable> unloaded = new LinkedHashMap<>();
   private int loads;
@@ -126,14 +130,24 @@ public final class ResultKeeper {
     return services.settings().reads().resultCacheBytes() > 0;
   }
 
-  /** For a region that comes to this node, and has its manifest. */
-  public void load(RegionData data) {
+  /**
+   * For a region that has come to this node, and has its manifest. It needs none that its last
+   * leader has handed over.
+   */
+  public void load(RegionData data, boolean copyFirst) {
+    int region = data.manifest().region();
     Checkpoint checkpoint = data.checkpoint();
     String key = ObjectKeys.resultsOf(checkpoint).orElse(null);
-    if (key != null && isOn()) {
-      unloaded.put(data.manifest().region(), () -> load(data, checkpoint, key));
+    if (!checkpoint.equals(handedFor.remove(region)) && key != null && isOn()) {
+      unloaded.put(region, () -> load(data, checkpoint, () -> fetch(key, copyFirst)));
       loadNext();
     }
+  }
+
+  private Optional<StoredResults> fetch(String key, boolean copyFirst) throws IOException {
+    Optional<byte[]> copy = copyFirst ? services.files().kept().read(key) : Optional.empty();
+    return (copy.isPresent() ? copy : services.context().store().get(key))
+        .map(StoredResults::decode);
   }
 
   /** Whether any that it was asked to load have yet to come. */
@@ -147,13 +161,12 @@ public final class ResultKeeper {
     }
   }
 
-  private void load(RegionData data, Checkpoint checkpoint, String key) {
+  private void load(RegionData data, Checkpoint checkpoint, Callable<Optional<StoredResults>> job) {
     int region = data.manifest().region();
-    ObjectStore store = services.context().store();
     loads++;
     offload(
         data,
-        StoreNeed.SPARE.of(() -> store.get(key).map(StoredResults::decode)),
+        StoreNeed.SPARE.of(job),
         found -> {
           if (found.isPresent()) {
             storedFor.put(region, checkpoint);
@@ -174,7 +187,16 @@ public final class ResultKeeper {
 
   /** What another node has {@linkplain #code coded}, unless it is for another checkpoint. */
   public void takeOver(RegionData data, Slice coded) {
-    offload(data, () -> StoredResults.decode(coded.toArray()), results -> inherit(data, results));
+    offload(
+        data,
+        () -> StoredResults.decode(coded.toArray()),
+        results -> {
+          if (inherit(data, results)) {
+            // That node has most likely stored them too.
+            storedFor.put(data.manifest().region(), data.checkpoint());
+            handedFor.put(data.manifest().region(), data.checkpoint());
+          }
+        });
   }
 
   private <T> void offload(RegionData data, Callable<T> job, Consumer<T> onDone) {
@@ -198,13 +220,16 @@ public final class ResultKeeper {
             });
   }
 
-  private void inherit(RegionData data, StoredResults results) {
+  private boolean inherit(RegionData data, StoredResults results) {
     int region = data.manifest().region();
-    if (data.changes()
-        .withCopy(region, data.checkpoint(), copy -> results.addTo(cache, copy))
-        .orElse(false)) {
+    boolean fits =
+        data.changes()
+            .withCopy(region, data.checkpoint(), copy -> results.addTo(cache, copy))
+            .orElse(false);
+    if (fits) {
       inherited.increment();
     }
+    return fits;
   }
 
   private void storeNext() {
@@ -235,7 +260,7 @@ public final class ResultKeeper {
   private void store(Checkpointer region, String key, Supplier<Optional<Slice>> coding) {
     storing = region;
     Checkpoint checkpoint = region.data().checkpoint();
-    ObjectStore store = services.context().store();
+    ObjectStore store = services.files().kept().keeping();
     region.upload(
         Loop.Pool.UPLOAD,
         StoreNeed.SPARE.of(

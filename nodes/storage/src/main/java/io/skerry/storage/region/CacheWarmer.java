@@ -114,7 +114,6 @@ public final class CacheWarmer {
 
   /** Calls {@code onDone} later, unless the result is done already, stalls or is cancelled. */
   Warming forMove(RegionData data, Runnable onDone) {
-    results.load(data);
     return run(jobsOfLeader(data), false, onDone);
   }
 
@@ -126,9 +125,11 @@ public final class CacheWarmer {
       resultLoads.add(
           () -> {
             if (checkpoint.equals(data.checkpoint())) {
-              results.load(data);
+              results.load(data, true);
             }
           });
+    } else {
+      results.load(data, false);
     }
     return run(jobsOfLeader(data), failedOver, () -> {});
   }
