@@ -9,6 +9,8 @@ import io.skerry.testkit.SimDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +67,57 @@ class RegroupTest {
 
     double journalled = cluster.sum("skerry_log_written_bytes_total") / 3;
     assertThat((double) cluster.leaderStatus(0).retainedBytes()).isLessThan(journalled);
+  }
+
+  @Test
+  void aBusyLogOverwritesItsDeadFilesAndKeepsFew() {
+    restart();
+    List<Client.Lease> leases = claimAll();
+    leases.forEach(lease -> lease.flushesWhenAsked = true);
+    write(leases, 300, 400);
+    SimDisk disk = cluster.host("l1").disk();
+    long freedBefore = disk.freedBytes();
+    double writtenBefore = cluster.sum("skerry_log_written_bytes_total") / 3;
+
+    write(leases, 300, 400);
+
+    double journalled = cluster.sum("skerry_log_written_bytes_total") / 3 - writtenBefore;
+    assertThat(journalled).isGreaterThan(2.0 * SETTINGS.topicBudgetBytes());
+    assertThat((double) (disk.freedBytes() - freedBefore)).isLessThan(journalled / 4);
+    assertThat(disk.usedBytes())
+        .isLessThan(SETTINGS.topicBudgetBytes() + 5L * SETTINGS.segmentBytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void runsInOverwrittenFilesOutlastPowerLosses(int seed) {
+    restart();
+    var random = new SplittableRandom(seed);
+    List<Client.Lease> leases = claimAll();
+    for (int round = 0; round < 6; round++) {
+      write(leases, 40, 400);
+      leases.forEach(client::flush);
+      int ticks = random.nextInt(10, 50);
+      write(leases, ticks, random.nextInt(200, 400));
+      cluster.ids().forEach(id -> cluster.host(id).losePower());
+      cluster.ids().forEach(cluster::start);
+      cluster.awaitReady();
+      assertThat(client.readAll(random.nextInt(REGIONS), PAGE_BYTES)).isEqualTo(ticks);
+    }
+    assertThat(cluster.sum("skerry_log_damaged_total")).isZero();
+  }
+
+  @Test
+  void anIdleLogKeepsNoSpareRuns() {
+    restart();
+    List<Client.Lease> leases = claimAll();
+    write(leases, 40, 400);
+    leases.forEach(client::flush);
+    SimDisk disk = cluster.host("l1").disk();
+    Predicate<String> isSpare = name -> name.startsWith("copy-") && name.endsWith(".tmp");
+    cluster.await("a spare", () -> disk.fileNames().stream().anyMatch(isSpare));
+
+    cluster.await("it to go", () -> disk.fileNames().stream().noneMatch(isSpare));
   }
 
   @Test

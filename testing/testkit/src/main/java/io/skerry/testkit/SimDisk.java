@@ -50,6 +50,7 @@ public final class SimDisk {
   private long readBytesPerSecond = 1_000_000_000;
   private long nanosPerWrite;
   private long reads;
+  private long freedBytes;
   private boolean holdsRoom;
   private long heldBytes;
 
@@ -107,6 +108,11 @@ public final class SimDisk {
   /** The number of read calls so far. */
   public long reads() {
     return reads;
+  }
+
+  /** What its processes have deleted or cut off so far. */
+  public long freedBytes() {
+    return freedBytes;
   }
 
   private void chargeRead(SimProcess process, int bytes) {
@@ -297,7 +303,9 @@ public final class SimDisk {
     @Override
     public void delete(String name) {
       process.beforeBlockingCall();
-      if (files.remove(name) != null) {
+      SimFile file = files.remove(name);
+      if (file != null) {
+        freedBytes += file.size();
         noteDirectory();
       }
     }
@@ -397,6 +405,7 @@ public final class SimDisk {
     @Override
     public void truncate(long size) throws IOException {
       enter();
+      freedBytes += Math.max(0, file.size() - size);
       file.truncate((int) size);
     }
 

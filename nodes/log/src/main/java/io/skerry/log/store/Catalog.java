@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -14,6 +15,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,12 @@ final class Catalog {
   /** A journal that takes longer than this to fill a segment gains too little from spares. */
   private static final int SPARE_TICKS = 100;
 
+  /**
+   * A busy log stays at its budget. Beside that, a segment and a file of runs are being written,
+   * and one of each has just died.
+   */
+  private static final int FILES_IN_TRANSIT = 4;
+
   private static final int SEGMENTS_WANTED = 64;
   private static final int MAX_SEGMENT_BYTES = 256 << 20;
 
@@ -32,13 +40,16 @@ final class Catalog {
   private final FreeSpace space;
   private final TreeSet<StoredFile> files = new TreeSet<>(StoredFile.OLDEST_FIRST);
 
-  /** Dead segments that await reuse: overwriting a file costs a third less than growing one. */
+  /**
+   * Dead segments and files of runs that await reuse. Overwriting a file costs a third less than
+   * growing one, and freeing one holds up the journal's syncs: see journal/reused-runs.md.
+   */
   private final ArrayDeque<StoredFile> spares = new ArrayDeque<>();
 
   private long generation;
   private long serial;
 
-  /** Segments up to this generation are deleted when they are dead, and not kept as spares. */
+  /** Files up to this generation are deleted when they are dead, and not kept as spares. */
   private long unusableThrough;
 
   private int ticksSinceSegment;
@@ -100,10 +111,32 @@ final class Catalog {
   StoredFile nextSegment() {
     generation++;
     StoredFile segment = describe(StoredFile.Kind.JOURNAL);
-    segment.reuses = spares.isEmpty() ? null : spares.removeFirst().name();
+    segment.reuses = takeSpare(StoredFile.Kind.JOURNAL);
+    if (segment.reuses == null && !spares.isEmpty()) {
+      // Files of runs must not keep all the room for spares.
+      files.add(spares.removeLast());
+    }
     ticksSinceSegment = 0;
     files.add(segment);
     return segment;
+  }
+
+  /** Gives a regrouped segment's file, which is about to be written, a spare to overwrite. */
+  void reuseFor(StoredFile runs) {
+    for (StoredFile.Kind kind : List.of(StoredFile.Kind.COPY, StoredFile.Kind.JOURNAL)) {
+      runs.reuses = runs.reuses == null ? takeSpare(kind) : runs.reuses;
+    }
+  }
+
+  private @Nullable String takeSpare(StoredFile.Kind kind) {
+    Optional<StoredFile> spare = spares.stream().filter(file -> file.kind == kind).findFirst();
+    spare.ifPresent(spares::remove);
+    return spare.map(Catalog::nameAsSpare).orElse(null);
+  }
+
+  /** A start would load a file of runs, so a spare one has a draft's name, which it deletes. */
+  private static String nameAsSpare(StoredFile file) {
+    return file.kind == StoredFile.Kind.COPY ? file.name() + Framed.UNFINISHED : file.name();
   }
 
   /** Names a new file of this generation, which is {@link #add added} once it is written. */
@@ -207,7 +240,7 @@ final class Catalog {
     ticksSinceSegment = Math.min(ticksSinceSegment + 1, SPARE_TICKS);
   }
 
-  /** Deletes dead files, but keeps segments for reuse while the topics' budgets have room. */
+  /** Deletes dead files, but keeps some for reuse while the topics' budgets have room. */
   void deleteGarbage(DiskSpace room) {
     if (deleting) {
       return;
@@ -216,9 +249,11 @@ final class Catalog {
     for (StoredFile file : files) {
       liveBytes += dead(file) ? 0 : file.size;
     }
+    long inTransitBytes =
+        room.mayRegroup(segmentBytes()) ? (long) FILES_IN_TRANSIT * segmentBytes() : 0;
     long spareBytes =
         room.plenty() && ticksSinceSegment < SPARE_TICKS
-            ? topics.size() * settings.topicBudgetBytes() - liveBytes
+            ? topics.size() * settings.topicBudgetBytes() + inTransitBytes - liveBytes
             : 0;
     while (!spares.isEmpty() && (long) spares.size() * segmentBytes() > spareBytes) {
       files.add(spares.removeLast());
@@ -238,6 +273,9 @@ final class Catalog {
             for (StoredFile file : garbage) {
               if (!kept.contains(file)) {
                 delete(file);
+              } else if (file.kind == StoredFile.Kind.COPY
+                  && context.disk().list().contains(file.name())) {
+                context.disk().rename(file.name(), nameAsSpare(file));
               }
             }
             // A wipe counts on it that no power loss brings them back.
@@ -281,19 +319,24 @@ final class Catalog {
             });
   }
 
-  /** A segment that was never written still lies under the name of its spare. */
+  /** A file that was never written still lies under the name of its spare. */
   private void delete(StoredFile file) throws IOException {
     context.disk().discard(file.name());
+    if (file.kind == StoredFile.Kind.COPY) {
+      context.disk().discard(nameAsSpare(file));
+    }
     if (file.reuses != null) {
       context.disk().discard(file.reuses);
     }
   }
 
   private boolean reusable(StoredFile file) {
-    return file.kind == StoredFile.Kind.JOURNAL
+    // Runs lack their segment's framing.
+    int leastBytes = file.kind == StoredFile.Kind.COPY ? segmentBytes() / 2 : segmentBytes();
+    return file.shared()
         && !file.unreadable
         && file.generation > unusableThrough
-        && file.size >= segmentBytes()
+        && file.size >= leastBytes
         && file.size < 5L * segmentBytes() / 4;
   }
 

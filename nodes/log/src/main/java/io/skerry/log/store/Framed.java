@@ -45,7 +45,7 @@ final class Framed {
     return write(disk, name + UNFINISHED, name, encoded, body);
   }
 
-  /** The same, with the name that the file has until it is whole. */
+  /** The same, with the name that the file has until it is whole. One of that name is reused. */
   static long write(Disk disk, String draft, String name, Slice encoded, List<Slice> body)
       throws IOException {
     ByteWriter out = new ByteWriter();
@@ -69,6 +69,9 @@ final class Framed {
         }
       }
       size += drain(out, file, size);
+      if (file.size() > size) {
+        file.truncate(size);
+      }
       file.sync();
       disk.rename(draft, name);
     } catch (IOException e) {

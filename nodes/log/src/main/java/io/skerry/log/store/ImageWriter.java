@@ -140,6 +140,9 @@ final class ImageWriter {
       return;
     }
     runBytes = bytes;
+    if (bytes >= catalog.segmentBytes() / 2) {
+      catalog.reuseFor(task.regrouped.file);
+    }
     var header =
         new IndexFile.Header(
             Optional.of(task.image), task.extents.stream().map(IndexFile.Run::of).toList());

@@ -53,6 +53,11 @@ final class RunFile {
     Header header = new Header(runs);
     Slice encoded = FORMAT.encode(header);
     List<Slice> parts = Trailer.afterRuns(encoded, body, file.generation);
+    if (file.reuses != null && context.disk().list().contains(file.reuses)) {
+      context.disk().rename(file.reuses, file.name() + Framed.UNFINISHED);
+      // Or a power loss could bring back the old name with the new bytes.
+      context.disk().syncDirectory();
+    }
     long size = Framed.write(context.disk(), file.name(), encoded, parts);
     return layoutOf(header, Framed.sizeOf(encoded), size);
   }

@@ -169,6 +169,7 @@ final class Scrubber {
       news |= distrustFraming(file, result.trailerIntact());
     }
     if (news) {
+      file.unreadable = true;
       damaged.increment();
       LOG.warn("{} is damaged; what it holds will be fetched from a peer", file.name());
     }

@@ -50,7 +50,7 @@ final class StoredFile {
   /** The part of the size that is still on its way to the disk. */
   long unsyncedBytes;
 
-  /** The name of the dead segment whose file this one takes over, if any. */
+  /** The name of the spare that this one takes over, if any. */
   @Nullable String reuses;
 
   /** Read jobs that may still open the file. */
@@ -59,7 +59,9 @@ final class StoredFile {
   /** Whether damage has been found that its {@link Trailer} makes up for. */
   boolean needsTrailer;
 
-  /** Whether it has a sector that cannot be read, which a write of less than a page must do. */
+  /**
+   * Whether it may have a sector that cannot be read, which a write of less than a page must do.
+   */
   boolean unreadable;
 
   /** For how many ticks the file has been over the budget. */
