@@ -11,7 +11,7 @@ The aim: with twice the reads that the cluster can serve, no write is refused, n
 
 ## What failed before
 
-`tools/bench/day LAUNCHER 0.04 --storm 100` asked for about ten times the panels that were served, with both compilers. No write was refused and no rule failed, and it was calm within 5 s of the storm's end.
+`tools/bench/day LAUNCHER 0.04 --storm 100` asked for about eight times the panels that were served, with both compilers. No write was refused and no rule failed, and it was calm within 5 s of the storm's end.
 A site's rule had a p99 of 72 to 229 ms in each 5 s of the storm, but 1,499 in the first. So the windows hold cheap reads. Slow scans' logs, and a zone's loss at full size, showed these holes:
 
 | Seen | Cause | Change |
@@ -26,7 +26,7 @@ Those reads' usual turn of 75 ms at full size is not the window's. It is the rou
 
 ## Each change's gain
 
-A storm of cheap reads (`0.02 --storm 100 --cold`) shows the threads. Its longest rule of a site took 512 ms, against 1,075. The other changes act only after a second's wait.
+A storm of cheap reads (`0.02 --storm 100 --cold`) shows the threads. Its longest rule of a site took 512 ms, against 1,075. That build had the next three changes too.
 
 A storm of long reads (`0.01 --national --storm 6`) shows the next three together. They were not timed apart, and this build called a panel late after 10 s.
 
@@ -70,5 +70,5 @@ The deadline's extension stays too. A client that has left ends its read anyway,
 
 ## What stands in the way
 
-A site's rule had a p99 of 240 to 290 ms in these storms, and up to 230 in the calm seconds around them. So **the 200 ms is neither shown nor refuted here,** and no storm ran at full size.
+A site's rule had a p99 of 240 to 290 ms in these storms, and 100 to 260 in most calm seconds around them. So **the 200 ms is neither shown nor refuted here,** and no storm ran at full size.
 A board of the fleet can still wait 25 s in a storm, since one that is queued is not refused for its age. The first 2 s of a large storm fill the gateway's 1,536 threads, and that limit refuses panels without regard to their sender.

@@ -16,7 +16,7 @@ Found on the national day, and traced by an independent review of the design.
 
 **Cost.** Up to twice as many scans may be admitted at once. The node's memory for queries bounds them as before.
 
-**Left.** Gateways do not yet bound a node's open scans by class, so the other places in which a read can wait all remain.
+**Left.** Bounding a node's open scans by class at the gateway was [tried, and not kept](../slots-or-windows.md).
 
 **Test.** `ScanQueueTest.rulesOfSitesAndOfTheFleetTakeNoPlacesFromEachOther`.
 
