@@ -8,6 +8,8 @@ import io.skerry.series.retention.AuditChain;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.AuditLog.Page;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletion;
 import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import io.skerry.testkit.WatchedStore;
@@ -61,6 +63,22 @@ final class AuditChainTest {
     AuditChain.linkOldPages(store);
     AuditLog.store(store, waiting);
     assertThat(chain()).hasSize(2).doesNotContain(key);
+  }
+
+  @Test
+  void aPagesCopyIsLinkedAsThePageIs() throws IOException {
+    fill(1, 0);
+    String old = AuditLog.pages(store).getFirst();
+    var delete =
+        new Deletes.Delete(9, 0, 9, new Deletion(List.of(), 0, 0), Deletes.Reach.EVERYWHERE);
+    AuditLine line = AuditLine.ofDelete(delete, List.of(), List.of(1L), "", "salt");
+    String key = AuditLog.store(store, new Page(List.of(line)));
+    SettingsStore.update(store, settings -> settings.with(AuditLog.RECENT, Page.EMPTY.after(key)));
+    AuditChain.linkOldPages(store);
+    store.delete(key);
+    assertThat(AuditLog.soundPagesOrCopies(store, List.of(key)).values())
+        .map(Page::previous)
+        .containsExactly(old);
   }
 
   @Test

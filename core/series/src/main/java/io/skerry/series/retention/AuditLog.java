@@ -97,11 +97,17 @@ public final class AuditLog {
     Slice bytes = FORMAT.encode(page);
     int checksum = Bytes.crc32c(bytes.array(), bytes.offset(), bytes.length() - Integer.BYTES);
     String key = "%s-%08x".formatted(keyOf(page.lines.getLast().id()), checksum);
-    store.put(key, bytes);
+    put(store, key, page, bytes);
+    return key;
+  }
+
+  /** The copy comes first, since whoever finds the page as it should be does no more. */
+  private static void put(ObjectStore store, String key, Page page, Slice bytes)
+      throws IOException {
     if (page.lines.stream().anyMatch(line -> !line.requestKeys().isEmpty())) {
       store.put(copyOf(key), bytes);
     }
-    return key;
+    store.put(key, bytes);
   }
 
   private static String copyOf(String page) {
@@ -179,7 +185,7 @@ public final class AuditLog {
   }
 
   static void replace(ObjectStore store, String key, Page page) throws IOException {
-    store.put(key, FORMAT.encode(page));
+    put(store, key, page, FORMAT.encode(page));
   }
 
   /** Takes lines one at a time. */
