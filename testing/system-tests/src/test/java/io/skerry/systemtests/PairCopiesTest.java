@@ -9,6 +9,7 @@ import io.skerry.systemtests.faults.PreviousRelease;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Programs;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -186,6 +187,20 @@ class PairCopiesTest {
       assertThat(said).contains("count twice");
       assertThat(dir.resolve("weekly.csv")).content().doesNotContain("twice").endsWith("\n");
     }
+    String plain =
+        "/api/v1/export?format=csv&query=sum_over_time(weekly_v%%5B4w%%5D)&start=%d&end=%d&step=1m"
+            .formatted(START_SECONDS, START_SECONDS + 600_000);
+    assertThatIOException().isThrownBy(() -> linesOf(plain));
+    assertThat(linesOf(plain + "&rare_polls=accept")).isGreaterThan(10_000);
+    var weekly = RemoteReader.message(2, "__name__", 3, "weekly_v");
+    var read =
+        RemoteReader.message(1, RemoteReader.message(1, 0, 2, 4_000_000_000_000L, 3, weekly));
+    String remote = cluster.url() + "/api/v1/read";
+    assertThat(RemoteReader.post(remote, read).statusCode()).isEqualTo(422);
+    assertThat(RemoteReader.samples(remote + "?rare_polls=accept", read)).hasSize(1);
+    var hints = RemoteReader.message(2, "max_over_time", 7, 1_000);
+    var ofPeak = RemoteReader.message(1, 0, 2, 4_000_000_000_000L, 3, weekly, 4, hints);
+    assertThat(RemoteReader.samples(remote, RemoteReader.message(1, ofPeak))).hasSize(1);
     assertThatIOException()
         .isThrownBy(() -> skerry("replica-label", "--interval=400d"))
         .withMessageContaining("of up to a year");
@@ -287,6 +302,12 @@ class PairCopiesTest {
         "%s,job=j,replica=%s,zone=z v=%d %d000000000"
             .formatted(measurement, replica, value, START_SECONDS + second);
     assertThat(cluster.write(line).statusCode()).isEqualTo(204);
+  }
+
+  private static long linesOf(String path) throws IOException {
+    try (var body = cluster.client().download(path)) {
+      return new String(body.readAllBytes(), StandardCharsets.UTF_8).lines().count();
+    }
   }
 
   private static void delete(String selector) throws IOException {

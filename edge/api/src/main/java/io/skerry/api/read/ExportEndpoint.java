@@ -50,13 +50,14 @@ final class ExportEndpoint {
   }
 
   void serve(Request request, JsonResponse out) throws IOException {
+    var rarePolls = new RarePolls(request);
     write(request, out);
     // A scan tells of them only as it ends.
-    if (request.progress().cost().metRarePolls() && !request.hasWarned(Evaluation.RARE_POLLS)) {
-      if (out.hasBegun()) {
-        out.warnAtEnd(Evaluation.RARE_POLLS);
-      } else {
+    if (rarePolls.wereMet() && !request.hasWarned(Evaluation.RARE_POLLS)) {
+      if (!out.hasBegun()) {
         request.warnInHeader(List.of(Evaluation.RARE_POLLS));
+      } else if (!out.warnAtEnd(Evaluation.RARE_POLLS)) {
+        rarePolls.failUnlessAccepted();
       }
     }
   }

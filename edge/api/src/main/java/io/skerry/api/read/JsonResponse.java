@@ -52,13 +52,15 @@ public final class JsonResponse extends JsonWriter implements AutoCloseable {
     return stream != null;
   }
 
-  /** Ends what has been written, for a client that has {@linkplain #WARNING_MARK_HEADER asked}. */
-  void warnAtEnd(String warning) {
+  /** Ends what has been written, if the client has {@linkplain #WARNING_MARK_HEADER asked}. */
+  boolean warnAtEnd(String warning) {
     String mark = exchange.header(WARNING_MARK_HEADER);
-    if (mark != null && !mark.isEmpty()) {
-      byte[] end = (mark + warning).getBytes(StandardCharsets.UTF_8);
-      bytes().write(end, 0, end.length);
+    if (mark == null || mark.isEmpty()) {
+      return false;
     }
+    byte[] end = (mark + warning).getBytes(StandardCharsets.UTF_8);
+    bytes().write(end, 0, end.length);
+    return true;
   }
 
   static void warnInHeader(HttpExchange exchange, List<String> warnings) {

@@ -47,7 +47,12 @@ final class RemoteReadEndpoint {
 
   void serve(Request request, JsonResponse out) throws IOException {
     RemoteReadRequest asked = RemoteReadRequest.decode(body, legacy);
+    var rarePolls = new RarePolls(request);
     List<List<RemoteSeries>> results = turns.run(request, () -> read(asked.queries(), request));
+    if (rarePolls.wereMet()
+        && asked.queries().stream().anyMatch(RemoteReadRequest.Query::mayCountSamples)) {
+      rarePolls.failUnlessAccepted();
+    }
     if (asked.chunked()) {
       out.setContentType(RemoteReadResponse.CHUNKS_TYPE);
       new RemoteReadResponse(out).writeChunks(results);

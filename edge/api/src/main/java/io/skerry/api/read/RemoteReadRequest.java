@@ -50,7 +50,8 @@ record RemoteReadRequest(List<Query> queries, boolean chunked) {
       long endMillis,
       List<List<String>> matchers,
       List<String> onEscapedMetric,
-      boolean ofCounters) {
+      boolean ofCounters,
+      boolean mayCountSamples) {
     /** One for each choice of its matchers' cases. */
     List<String> selectors() {
       List<String> selectors = new ArrayList<>();
@@ -137,12 +138,14 @@ record RemoteReadRequest(List<Query> queries, boolean chunked) {
       throw QueryException.badRequest(
           "a query may have " + ESCAPED_MAX + " matchers with escaped names");
     }
+    String function = rangeFunction(query.getField(4).getLengthDelimitedList());
     return new Query(
         millis(query, 1),
         millis(query, 2),
         matchers,
         onEscapedMetric,
-        isOfCounters(query.getField(4).getLengthDelimitedList()));
+        isOfCounters(function),
+        !isOfCounters(function) && !function.matches("(min|max|last|present|absent)_over_time"));
   }
 
   /** How many have two cases. */
@@ -150,18 +153,16 @@ record RemoteReadRequest(List<Query> queries, boolean chunked) {
     return matchers.stream().filter(cases -> cases.size() > 1).count();
   }
 
-  /** A selector within a subquery has that function's name too, but no range. */
-  private static boolean isOfCounters(List<ByteString> encodedHints) throws IOException {
+  /** Empty if none is hinted. A selector within a subquery has its name too, but no range. */
+  private static String rangeFunction(List<ByteString> encodedHints) throws IOException {
     UnknownFieldSet hints = UnknownFieldSet.parseFrom(ByteString.copyFrom(encodedHints));
-    return number(hints, 7) > 0
-        && hints.getField(2).getLengthDelimitedList().stream()
-            .map(ByteString::toStringUtf8)
-            .anyMatch(
-                name ->
-                    Stream.of(RangeFunction.values())
-                        .anyMatch(
-                            each ->
-                                each.use().isOfCounters() && each.name().equalsIgnoreCase(name)));
+    List<ByteString> names = hints.getField(2).getLengthDelimitedList();
+    return number(hints, 7) > 0 && !names.isEmpty() ? names.getLast().toStringUtf8() : "";
+  }
+
+  private static boolean isOfCounters(String function) {
+    return Stream.of(RangeFunction.values())
+        .anyMatch(each -> each.use().isOfCounters() && each.name().equalsIgnoreCase(function));
   }
 
   /** An escaped name may also be stored as it is, as when Prometheus has written a result back. */
