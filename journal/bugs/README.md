@@ -19,14 +19,15 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [A controller without the store kept a slow node](controller_without_store_keeps_slow_node.md)
 - [A gateway that was cut off stayed ready](cut_off_gateway_stays_ready.md)
 - [A controller in a cut zone moved every region into it](cut_zone_takes_every_region.md)
+- [An audit page's copy kept its old link](audit_copy_keeps_old_link.md)
 - [A damaged page of the audit let its deletes run again](damaged_audit_page_lets_delete_run_again.md)
 - [A delete beside rollups left a stale marker](delete_beside_rollups_leaves_stale_marker.md)
 - [A delete during a backup could not be undone from it](delete_during_backup_cannot_be_undone.md)
-- [A delete during a backup is undone only in the regions copied before it](delete_during_backup_is_undone_in_part.md)
+- [A delete during a backup was undone only in the regions copied before it](delete_during_backup_is_undone_in_part.md)
 - [A delete took the whole of a bucket that was hidden in its grace](delete_in_grace_takes_whole_bucket.md)
 - [Early times were refused on import](early_times_refused_on_import.md)
 - [A restore silently undid an erasure that was made while it ran](erasure_during_match_restore_comes_back.md)
-- [Points that are erased during `restore --match` show again](erasure_during_match_restore_shows.md)
+- [Points that were erased during `restore --match` showed again](erasure_during_match_restore_shows.md)
 - [An expiry renamed a second spelling's buffered points](expiry_renames_buffered_spelling.md)
 - [`skerry export` gave up after six silent minutes](export_gives_up_after_six_silent_minutes.md)
 - [`skerry export --timeout` waited for a frozen gateway](export_timeout_waits_for_frozen_gateway.md)
@@ -96,7 +97,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [A predicate on a tag with no name deleted only revisions](nameless_predicate_deletes_only_revisions.md)
 - [A bucket's note overrode a later correction](noted_value_overrides_correction.md)
 - [A start without the store made an old copy of the store pass for the node's own](old_copy_learns_of_last_start.md)
-- [A restore revives an erasure of which 0.8.0 kept no record](old_erasure_left_no_record.md)
+- [A restore silently revived an erasure of which 0.8.0 kept no record](old_erasure_left_no_record.md)
 - [`limits --closed-through` succeeded at a gateway that ignored it](old_gateway_ignores_closing.md)
 - [A bucket of 0.9.0 hid a NaN from a bill](old_rollup_hides_nan_from_bill.md)
 - [One bad correction refused its whole request](one_bad_correction_drops_request.md)
@@ -123,7 +124,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [Open: a purge after splits floods the store](purge_after_splits_floods_store.md)
 - [Putting the latest disks back after an unseen rollback lost a flush](put_back_disks_name_removed_manifest.md)
 - [Rare polls lost their warning in exports and rollups](rare_polls_lose_warning_in_rollups.md)
-- [Rare polls count twice, unwarned, in a long export](rare_polls_unwarned_in_long_export.md)
+- [Rare polls counted twice, unwarned, in a long export and in remote read](rare_polls_unwarned_in_long_export.md)
 - [Refreshing a long query ended the storage nodes](refresh_of_long_query_kills_storage_nodes.md)
 - [A refused export said only "Premature EOF"](refused_export_says_premature_eof.md)
 - [The names in refused JSON stayed in a gateway](refused_json_names_stay_in_gateway.md)
@@ -137,13 +138,13 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [A node that restarted in an outage and lost its directory never used the store again](restarted_node_never_regains_store.md)
 - [A restore flattened rollups that were hidden when their backup was made](restore_flattens_rollups_in_grace.md)
 - [A restored cluster ran a delete again if a page of the audit had been lost](restore_forgets_deletes_of_lost_page.md)
-- [A restore of a delete's range lacks the twin that the delete took outside it](restore_lacks_twin_outside_range.md)
+- [A restore of a delete's range lacked the twin that the delete took outside it](restore_lacks_twin_outside_range.md)
 - [A restore revived what an InfluxDB delete of 0.8.0 had erased](restore_revives_erasure_made_by_old_release.md)
 - [A restore revived an old erasure in a db with a slash](restore_revives_old_erasure_in_db_with_slash.md)
 - [A restored cluster stored a resent OTLP request twice](restored_cluster_doubles_resent_otlp.md)
 - [A longer period made the cluster forget restored rollups](restored_rollups_forgotten_by_longer_period.md)
 - [A restored void took a later correction](restored_void_takes_later_correction.md)
-- [A restored void takes a correction that is written beside the restore](restored_void_takes_racing_correction.md)
+- [A restored void took a correction that was written beside the restore](restored_void_takes_racing_correction.md)
 - [Gateways that had left kept a cut-off controller in place](retired_gateways_block_takeover.md)
 - [Nodes that had left long ago delayed a failover](retired_gateways_delay_failover.md)
 - [A standby whose link returned deposed a healthy controller](returning_standby_deposes_controller.md)

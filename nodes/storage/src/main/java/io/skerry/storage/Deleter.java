@@ -37,7 +37,8 @@ final class Deleter {
     this.regions = regions;
   }
 
-  DeleteProgress survey() {
+  /** Unless {@code heldFrom} is 0, it begins only the deletes with a lower id. */
+  DeleteProgress survey(long heldFrom) {
     Deletes deletes = services.removals().deletes();
     List<RegionProgress> progress = new ArrayList<>();
     long appliedByFollowers = deletes.lastId();
@@ -58,7 +59,9 @@ final class Deleter {
               .toList();
       long applied = missing.isEmpty() ? deletes.lastId() : missing.getFirst().id() - 1;
       if (leader != null) {
-        missing.forEach(delete -> begin(leader, delete));
+        missing.stream()
+            .filter(delete -> heldFrom == 0 || delete.id() < heldFrom)
+            .forEach(delete -> begin(leader, delete));
         workers.files().compactor().offerForDelete(leader.checkpointer());
         String awaited = applied >= deletes.purgeThrough() ? purge(leader, deletes) : "a flush";
         long purged = awaited.isEmpty() ? deletes.purgeThrough() : 0;

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.format.Levels;
 import io.skerry.lsm.FileStore;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
@@ -41,6 +43,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The backup has three points of the metric {@code left}, from the first nanoseconds of 1970. */
 class BackupScanTest implements BackupScan.Sink {
@@ -185,6 +189,28 @@ class BackupScanTest implements BackupScan.Sink {
             Workforce.SERIAL,
             () -> this);
     assertThat(restored).containsExactly("kwh");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, true, 1", "5, false, 0", "6, true, 0"})
+  void anOldBackupsSeriesThatMayHaveBeenErasedWithoutARecordAreNamed(
+      int level, boolean expires, int named) throws IOException {
+    BatchBuilder batch = new BatchBuilder();
+    batch.row(
+        Schema.of("smart_meter_kwh", "meter_kwh"), Keys.encode(Map.of("db", "grid")), 5, 1.0, 2.0);
+    batch.row(Schema.of("node_cpu_seconds"), Keys.encode(Map.of("job", "j")), 5, 1.0);
+    store(batch);
+    source.deleteAll(source.list("formats/levels/"));
+    new LevelStore(source).format(new Levels(level, level));
+    BackupScan scan = backUp();
+    if (expires) {
+      Retention week = Retention.KEEP_ALL.withPolicy(Policy.KEEP_ALL.withPeriod(604_800_000));
+      SettingsStore.update(source, old -> old.with(Retention.SETTING, week));
+    }
+    scan.erasures().learnFrom(source);
+    assertThat(scan.unrecordedSeries(List.of(Selection.of()), 10, Workforce.SERIAL))
+        .hasSize(named)
+        .allMatch(series -> series.contains("smart_meter_kwh"));
   }
 
   private void writePairs() {

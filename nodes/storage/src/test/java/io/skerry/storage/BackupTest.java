@@ -17,6 +17,8 @@ import io.skerry.lsm.FileInfo;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Selector;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Backups;
 import io.skerry.storage.backup.Catalog;
@@ -37,6 +39,7 @@ import io.skerry.testkit.WatchedStore;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -167,6 +170,47 @@ class BackupTest {
     assertThat(Holds.list(source)).isEmpty();
     rig.runMillis(10_000);
     assertThat(rig.storedObjects(0)).containsExactlyInAnyOrderElementsOf(rig.listedObjects(0));
+  }
+
+  /** The backup's first region takes so long that the second's replaced files would be gone. */
+  @Test
+  void aDeleteDuringABackupIsLeftOutOfTheRegionsThatAreCopiedAfterIt() throws IOException {
+    new LevelStore(source).format(Levels.OF_THIS_RELEASE);
+    List<FileInfo> atStart = rig.manifest(1).files();
+    String slow = newestFile(0);
+    long[] nanos = {0};
+    WatchedStore.Step step =
+        key -> {
+          if (key.equals(slow) && nanos[0] == 0) {
+            nanos[0] = Duration.ofMinutes(1).toNanos();
+            deleteAll(7);
+          } else if (key.startsWith("manifests/0/1/") && nanos[0] > 0) {
+            flushMore(1);
+            rig.runMillis(10_000);
+          }
+        };
+    Backup backup =
+        new Backup(new Copier(new WatchedStore(source, step), backups, Workforce.SERIAL));
+    backup.expect(List.of(newestManifest(0), newestManifest(1)));
+    backup.watchBy(() -> nanos[0]);
+
+    Catalog catalog = backup.run(0);
+
+    StoredManifest copied = StoredManifest.load(backups, catalog.manifests().getLast());
+    assertThat(copied.tombstones().appliedThrough()).isZero();
+    assertThat(copied.files()).map(FileInfo::name).contains(atStart.getFirst().name());
+    assertThat(catalog.source().undoesFrom()).isBetween(1L, 7L);
+    assertThat(Holds.list(source)).isEmpty();
+  }
+
+  private void deleteAll(long id) throws IOException {
+    var all = new Deletion(List.of(Selector.of(List.of())), Long.MIN_VALUE, Long.MAX_VALUE);
+    Deletes deletes = Deletes.NONE.with(0, id, all, Deletes.Reach.EVERYWHERE);
+    var settings = SettingsStore.update(source, old -> old.with(Deletes.SETTING, deletes));
+    StorageNode leader = rig.node("s1");
+    rig.host("s1").post(() -> leader.services().removals().update(settings));
+    rig.host("s1").post(() -> leader.deleter().survey(0));
+    rig.await("the delete", () -> rig.manifest(1).tombstones().appliedThrough() == id);
   }
 
   /** Gives the cluster the time to replace a file and to delete it. */
@@ -528,6 +572,28 @@ class BackupTest {
     LaterErasures afterwards = erasuresSince(2);
     afterwards.learnFrom(source);
     assertThat(afterwards.unreadPages()).isEmpty();
+  }
+
+  @Test
+  void anErasureOnADamagedAuditPageIsKnownFromThePagesCopy() throws IOException {
+    backUp(source);
+    var all = new Deletion(List.of(Selector.of(List.of())), Long.MIN_VALUE, Long.MAX_VALUE);
+    var delete = new Deletes.Delete(7, 0, 7, all, Deletes.Reach.EVERYWHERE);
+    AuditLine line = AuditLine.ofDelete(delete, List.of(), List.of(1L), "", "salt");
+    String page =
+        AuditLog.store(source, new AuditLog.Page(List.of(line, AuditLine.ofPurge(7, 8, ""))));
+    source.put(page, Slice.of(new byte[9]));
+
+    var restore =
+        new Restore(new Copier(backups, restored, Workforce.SERIAL), OptionalLong.of(1), false);
+    restore.erasures().learnFrom(source);
+    assertThat(restore.erasures().unreadPages()).isEmpty();
+    restore.run("new", rig.world.cluster().founders());
+    assertThat(restoredManifest(0).tombstones().appliedThrough()).isEqualTo(7);
+    assertThat(AuditLog.erasures(restored)).containsExactly(line);
+
+    backUp(source);
+    assertThat(erasuresSince(1).ids()).containsExactly(7L);
   }
 
   @Test

@@ -56,7 +56,8 @@ class DamagedFileTest {
         100,
         () ->
             rig.host("s1")
-                .post(() -> awaited.add(leader.deleter().survey().regions().getFirst().awaited())));
+                .post(
+                    () -> awaited.add(leader.deleter().survey(0).regions().getFirst().awaited())));
     rig.runMillis(10_000);
     assertThat(awaited.getLast()).contains(name + " is damaged or missing");
   }

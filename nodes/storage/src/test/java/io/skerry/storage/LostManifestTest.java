@@ -233,7 +233,7 @@ class LostManifestTest {
         .post(
             () -> {
               rig.node("s1").services().removals().update(begun);
-              rig.node("s1").deleter().survey();
+              rig.node("s1").deleter().survey(0);
             });
     rig.await("the delete", () -> rig.manifest(0).tombstones().appliedThrough() == ID);
     after = rig.log.state(0).checkpoint();

@@ -34,7 +34,7 @@ class PendingDeletesTest {
     ClusterSettings settings = ClusterSettings.NONE.with(Deletes.SETTING, deletes);
     StorageNode leader = rig.node("s1");
     rig.host("s1").post(() -> leader.services().removals().update(settings));
-    rig.keepWriting(100, () -> rig.host("s1").post(() -> leader.deleter().survey()));
+    rig.keepWriting(100, () -> rig.host("s1").post(() -> leader.deleter().survey(0)));
     for (int each = 0; each < REGIONS; each++) {
       int region = each;
       rig.await("the deletes", () -> rig.manifest(region).tombstones().list().size() == 2);

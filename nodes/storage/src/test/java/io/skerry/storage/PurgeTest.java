@@ -367,7 +367,7 @@ class PurgeTest {
     for (String node : told) {
       rig.host(node).post(() -> rig.node(node).services().removals().update(settings));
     }
-    repeatUntil("s1", () -> leader.deleter().survey().regions().getFirst().purgedThrough() == id);
+    repeatUntil("s1", () -> leader.deleter().survey(0).regions().getFirst().purgedThrough() == id);
   }
 
   /** Runs a step on a node's loop, as the controller's messages would. */

@@ -84,7 +84,7 @@ class RestoredDeletesTest {
         .post(
             () -> {
               rig.node("s1").services().removals().update(settings);
-              rig.node("s1").deleter().survey();
+              rig.node("s1").deleter().survey(0);
             });
     rig.runMillis(1_000);
     rig.assertWhole(0);
@@ -111,7 +111,7 @@ class RestoredDeletesTest {
 
     rig.lead("s2", 0);
     List<RegionProgress> progress = new ArrayList<>();
-    rig.host("s2").post(() -> progress.addAll(next.deleter().survey().regions()));
+    rig.host("s2").post(() -> progress.addAll(next.deleter().survey(0).regions()));
     rig.await("the delete", () -> rig.manifest(0).tombstones().appliedThrough() == 7);
 
     assertThat(progress).allMatch(region -> region.purgedThrough() == 0);
@@ -192,7 +192,7 @@ class RestoredDeletesTest {
             () -> {
               var settings = ClusterSettings.NONE.with(Deletes.SETTING, begun);
               rig.node("s1").services().removals().update(settings);
-              rig.node("s1").deleter().survey();
+              rig.node("s1").deleter().survey(0);
             });
     rig.await("the delete", () -> rig.manifest(0).tombstones().appliedThrough() == 7);
     Deletes deletes = begun.reached(7, 0);
@@ -295,7 +295,7 @@ class RestoredDeletesTest {
                 .post(
                     () -> {
                       rig.node("s1").services().removals().update(settings);
-                      rig.node("s1").deleter().survey();
+                      rig.node("s1").deleter().survey(0);
                     });
             rig.await("the delete", () -> rig.manifest(0).tombstones().appliedThrough() == 7);
             SettingsStore.update(source, old -> old.with(Deletes.SETTING, finished));

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A storage node's link: orders come in, and reports and load go out. */
@@ -28,7 +28,7 @@ public final class StorageLink extends ControlLink {
   private final Responder responder;
   private final LogCaller logCaller;
   private FeedCursor cursor = new FeedCursor(reports);
-  private @Nullable Supplier<ControlMessage.DeleteProgress> deleter;
+  private @Nullable LongFunction<ControlMessage.DeleteProgress> deleter;
   private @Nullable Function<ControlMessage.SweepLate, ControlMessage.LateSwept> lateSweeper;
   private Scans scans = Scans.NONE;
   private boolean sendScheduled;
@@ -153,7 +153,7 @@ public final class StorageLink extends ControlLink {
   }
 
   /** Has the controller's surveys of deletes answered from now on. */
-  public void onDeleteSurvey(Supplier<ControlMessage.DeleteProgress> answer) {
+  public void onDeleteSurvey(LongFunction<ControlMessage.DeleteProgress> answer) {
     deleter = answer;
   }
 
@@ -229,7 +229,8 @@ public final class StorageLink extends ControlLink {
       case ControlMessage.Seal seal when seal.session().equals(session()) ->
           listener.onSealWanted(seal.region());
       case ControlMessage.ProbeStore(long round) -> store.probe(round, done -> send(from, done));
-      case ControlMessage.DeleteSurvey _ when deleter != null -> send(from, deleter.get());
+      case ControlMessage.DeleteSurvey(long heldFrom) when deleter != null ->
+          send(from, deleter.apply(heldFrom));
       case ControlMessage.SweepLate order when lateSweeper != null ->
           send(from, lateSweeper.apply(order));
       case ControlMessage.Flush flush when flush.session().equals(session()) -> {

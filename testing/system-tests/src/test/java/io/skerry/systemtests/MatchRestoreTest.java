@@ -11,6 +11,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,11 +92,7 @@ class MatchRestoreTest {
 
   @Test
   void aVoidInTheBackupReplacesNoLaterCorrection() throws Exception {
-    String overwritten =
-        "{\"metric\":{\"__name__\":\"p_v\"},\"values\":[{\"overwritten\":true}],\"timestamps\":[%d000]}"
-            .formatted(start + 60);
-    Path lines = Files.writeString(Path.of(backups + ".jsonl"), overwritten);
-    Programs.run(Programs.skerry(), "import", lines.toString(), "--url=" + cluster.url());
+    importVoid(60);
     write(line("p,replica=a v=2", 60) + line("p,replica=a v=2", 120));
     backUp();
     write(line("p v=77", 60));
@@ -103,6 +100,81 @@ class MatchRestoreTest {
     restore("p_v", 0, END);
     assertThat(value("p_v", 60)).isEqualTo(77);
     assertThat(value("p_v", 120)).isEqualTo(2);
+  }
+
+  /** The later void lies so near an unlabelled point that its sample would pass for a twin. */
+  @Test
+  void aVoidIsSentOnlyWhereNothingShowsThatCouldBeCorrected() throws Exception {
+    importVoid(60);
+    importVoid(600);
+    write(line("p,replica=a v=2", 60) + line("p,replica=a v=2", 120));
+    write(line("p,replica=a v=3", 600) + line("p v=4", 601));
+    backUp();
+    delete("p_v", 0, END);
+    var corrected = new AtomicBoolean();
+    restoreBeside(
+        "p_v",
+        () -> {
+          if (!corrected.getAndSet(true)) {
+            write(line("p v=77", 60));
+          }
+        });
+    assertThat(value("p_v", 60)).isEqualTo(77);
+    assertThat(value("p_v", 600)).isEqualTo(3);
+  }
+
+  @Test
+  void whatIsErasedWhileItsBatchIsUnderWayStaysAway() throws Exception {
+    backUp();
+    delete(METER, 0, END);
+    var erased = new AtomicBoolean();
+    String said =
+        restoreBeside(
+            METER,
+            () -> {
+              if (!erased.getAndSet(true)) {
+                delete("{__name__='m_raw',meter='a'}", 0, HOUR);
+                cluster.client().post("/api/v1/admin/tsdb/clean_tombstones");
+              }
+            });
+    assertThat(stored("m_raw")).isEqualTo(120);
+    assertThat(stored("m_v")).isEqualTo(180);
+    assertThat(said).contains("restored 660 points");
+  }
+
+  @Test
+  void theTwinsThatADeleteTookOutsideItsRangeComeBack() throws Exception {
+    for (long at = 60; at <= 1_200; at += 60) {
+      write(line("p,replica=a v=1", at) + line("p,replica=b v=1", at + 2));
+      write(line("q,replica=a v=1", at) + line("q,replica=b v=1", at - 2));
+    }
+    backUp();
+    String both = "{__name__=~'p_v|q_v'}";
+    delete(both, 300, 600);
+    delete(both, 650, 670);
+    restore(both, 300, 600);
+    for (String ofB : new String[] {"p_v{replica='b'}", "q_v{replica='b'}"}) {
+      assertThat(value("count_over_time(" + ofB + "[1h])", 1_300)).as(ofB).isEqualTo(19);
+    }
+  }
+
+  private void importVoid(long at) throws Exception {
+    String overwritten =
+        "{\"metric\":{\"__name__\":\"p_v\"},\"values\":[{\"overwritten\":true}],\"timestamps\":[%d000]}"
+            .formatted(start + at);
+    Path lines = Files.writeString(Path.of(backups + ".jsonl"), overwritten);
+    Programs.run(Programs.skerry(), "import", lines.toString(), "--url=" + cluster.url());
+  }
+
+  private String restoreBeside(String match, WatchedGateway.Step step) throws Exception {
+    try (var proxy = new WatchedGateway(cluster.url(), step)) {
+      return Programs.run(
+          Programs.skerry(),
+          "restore",
+          "--from=" + backups,
+          "--match=" + match,
+          "--url=" + proxy.url());
+    }
   }
 
   @Test

@@ -71,6 +71,9 @@ public enum Feature {
   /** The audit has each delete's request keys, and each db a share of the deletes that wait. */
   AUDITED_REQUESTS(7),
 
+  /** Deletes wait for a restore's writes, and a backup notes which deletes it can undo. */
+  DELETES_BESIDE_COPIES(7),
+
   /** A token can be barred from times up to a fixed one. A gateway of 0.9.0 would take them. */
   CLOSED_TIMES(7);
 

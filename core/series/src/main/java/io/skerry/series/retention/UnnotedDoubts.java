@@ -23,6 +23,21 @@ public final class UnnotedDoubts {
   private static final MaskedCondition NO_POLICY = inClear(Matcher.Type.EQUAL, "rp", "");
   private static final MaskedCondition ANY_POLICY = inClear(Matcher.Type.NOT_EQUAL, "rp", "");
 
+  /**
+   * All that such a delete may have meant without a line that tells of it: a name with an
+   * underscore in its measurement or field, or a db with a slash, in a bucket that has another.
+   */
+  public static final Deletion UNRECORDED =
+      new Deletion(
+          List.of(
+              new Selector(
+                  List.of(
+                      new Condition(Matcher.Type.REGEX, Labels.METRIC_NAME, ".*_.*_.*"),
+                      new Condition(Matcher.Type.NOT_EQUAL, "db", ""))),
+              new Selector(List.of(new Condition(Matcher.Type.REGEX, "db", ".*/.*")))),
+          Long.MIN_VALUE,
+          Long.MAX_VALUE);
+
   private UnnotedDoubts() {}
 
   public static AuditLine addTo(AuditLine line) {

@@ -146,6 +146,20 @@ sealed interface Style {
     }
   }
 
+  /** Runs a task before it tells of any outcome that is known. */
+  record Ending(Style words, Runnable onKnown) implements Style {
+    @Override
+    public void stored(HttpExchange exchange, int points, int rejected, String causes) {
+      onKnown.run();
+      words.stored(exchange, points, rejected, causes);
+    }
+
+    @Override
+    public void failed(HttpExchange exchange, int status, String cause) {
+      new Undoing(words, onKnown).failed(exchange, status, cause);
+    }
+  }
+
   /** Tells of success, on the loop, no sooner than at a time of the loop's clock. */
   record Delayed(Style words, Loop loop, long dueNanos) implements Style {
     @Override

@@ -85,6 +85,7 @@ public final class WriteApi {
   private final GatewayLink link;
   private final FormatLevel formats;
   private final ClusterExpiry expiry;
+  private final RestoreGate restores;
   private final Outcomes outcomes;
   private final Metrics.Counter rejectedLines;
   private final Metrics.Counter rejectedBodies;
@@ -107,6 +108,7 @@ public final class WriteApi {
     formats = context.formats();
     Handover handover = new Handover(gateway.settings().memoryBytes() / 4);
     mailbox = new Mailbox(context, gateway, limiter, handover);
+    restores = new RestoreGate(context.store());
     expiry = new ClusterExpiry(gateway.controlLink());
     repeatingRowsBytes = Limits.repeatingRowsBytes(nominalBufferBytes);
     knownKeys = gateway.knownKeys();
@@ -244,7 +246,7 @@ public final class WriteApi {
                 parameters.isGzip(),
                 parameters.precision(Precision.PRESUMED_MILLISECONDS),
                 parameters.labels());
-    write(exchange, decoder, Style.PLAIN);
+    importLines(exchange, decoder);
   }
 
   private void restore(HttpExchange exchange) {
@@ -258,7 +260,7 @@ public final class WriteApi {
               parameters.labels(),
               BucketTexts.of(exchange, expiry, formats.level()));
         };
-    write(exchange, decoder, Style.PLAIN);
+    importLines(exchange, decoder);
   }
 
   private void otlp(HttpExchange exchange) {
@@ -274,8 +276,18 @@ public final class WriteApi {
     write(exchange, decoder, new Style.Otlp(encoding));
   }
 
+  private void importLines(HttpExchange exchange, Decoder decoder) {
+    RestoreGate.Passage passage = restores.passageOf(exchange);
+    Style style = passage == null ? Style.PLAIN : new Style.Ending(Style.PLAIN, passage::leave);
+    submit(new Request(exchange, decoder, counted(style), passage));
+  }
+
   private void write(HttpExchange exchange, Decoder decoder, Style style) {
-    Request request = new Request(exchange, decoder, counted(style));
+    submit(new Request(exchange, decoder, counted(style), null));
+  }
+
+  private void submit(Request request) {
+    HttpExchange exchange = request.exchange;
     Slice body = slice(exchange.body());
     parsers.submit(request, body, expectedBytes(exchange, body), request.arrivedNanos);
   }
@@ -351,9 +363,15 @@ public final class WriteApi {
     private final HttpExchange exchange;
     private final Decoder decoder;
     private final Style style;
+    private final RestoreGate.@Nullable Passage passage;
     private final long arrivedNanos;
 
-    Request(HttpExchange exchange, Decoder decoder, Style style) {
+    Request(
+        HttpExchange exchange,
+        Decoder decoder,
+        Style style,
+        RestoreGate.@Nullable Passage passage) {
+      this.passage = passage;
       this.exchange = exchange;
       this.decoder = decoder;
       this.style = style;
@@ -403,7 +421,12 @@ public final class WriteApi {
       long parsedNanos = System.nanoTime();
       queueing.recordNanos(beganNanos - exchange.readNanos());
       parsing.recordNanos(parsedNanos - beganNanos);
-      mailbox.post(new Mailbox.Letter(rows, arrivedNanos, parsedNanos, answer));
+      var letter = new Mailbox.Letter(rows, arrivedNanos, parsedNanos, answer);
+      if (passage == null || answer.points() == 0) {
+        mailbox.post(letter);
+      } else {
+        passage.enter(exchange, style, () -> mailbox.post(letter));
+      }
     }
 
     /**

@@ -184,6 +184,7 @@ public final class BackupCommand extends AdminCommand {
     Copier copier = new Copier(source, s3.create(to), new CopyThreads());
     Backup backup = new Backup(copier);
     backup.movedSince(movedSince);
+    backup.watchBy(System::nanoTime);
     JsonNode flushed =
         postWithProgress(
             client, admin + "/flush?manifests=true", () -> "waiting for every region to flush");

@@ -22,6 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** What a restore is told about later deletes, and what it says of them. */
 final class ErasureOptions {
   private static final int DOUBTS_SHOWN = 100;
+  private static final int UNRECORDED_SHOWN = 10;
 
   @Option(
       names = "--erasures-from",
@@ -147,11 +148,14 @@ final class ErasureOptions {
               .formatted(describe(erasures.plainDeletes())));
     }
     erasures.undo(Set.copyOf(undone));
-    List<AuditLine> duringBackup = keepDeletes ? List.of() : erasures.undoPlainDeletes();
+    List<AuditLine> duringBackup =
+        keepDeletes
+            ? List.of()
+            : erasures.undoPlainDeletes().stream().filter(erasures::mayLackPointsOf).toList();
     if (!duringBackup.isEmpty()) {
       System.err.println(
-          "Warning: these deletes were made while the backup ran, so it lacks their points in the"
-              + " regions that it copied afterwards. An earlier backup may have those:"
+          "Warning: these deletes were made while the backup ran, and it lacks their points in some"
+              + " regions. An earlier backup may have those:"
               + describe(duringBackup));
     }
   }
@@ -181,6 +185,16 @@ final class ErasureOptions {
                   found.stream().limit(DOUBTS_SHOWN).collect(Collectors.joining("\n  ")),
                   found.size() > DOUBTS_SHOWN ? "\n  and more" : "",
                   remedy));
+    }
+  }
+
+  /** Stops if the restore has points that an erasure without a record may have meant. */
+  void settleUnrecorded(DoubtSearch search) throws IOException {
+    Collection<String> found = acceptUnknownErasures ? List.of() : search.run(UNRECORDED_SHOWN);
+    if (!found.isEmpty()) {
+      throw new StartupException(
+          "the backup is from 0.8.0 or earlier, which kept no record of some InfluxDB deletes of points that had expired or been deleted. Those may have meant series such as:%n  %s%nGive --accept-unknown-erasures to restore them, and then repeat any such erasure"
+              .formatted(String.join("\n  ", found)));
     }
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.request.Limits;
+import io.skerry.series.retention.RestoredWrites;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -15,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
@@ -33,9 +35,10 @@ final class ImportLane {
    * @param bodyBytes where a body ends. It starts under nginx's limit of 1 MiB, and falls with each
    *     413
    */
-  record Totals(AtomicLong stored, AtomicLong rejected, AtomicInteger bodyBytes) {
+  record Totals(
+      AtomicLong stored, AtomicLong rejected, AtomicInteger bodyBytes, AtomicBoolean overtaken) {
     Totals() {
-      this(new AtomicLong(), new AtomicLong(), new AtomicInteger(960 << 10));
+      this(new AtomicLong(), new AtomicLong(), new AtomicInteger(960 << 10), new AtomicBoolean());
     }
   }
 
@@ -164,6 +167,9 @@ final class ImportLane {
         ClusterClient.Answer answer = client.upload(url, request);
         if (answer.status() == 413) {
           return sendInHalves(request, lines, count);
+        } else if (answer.status() == 409 && url.contains("&" + RestoredWrites.PARAMETER + "=")) {
+          totals.overtaken().set(true);
+          return totals.stored().get();
         } else if (answer.status() / 100 != 5) {
           return record(answer, lines, count);
         }

@@ -88,6 +88,25 @@ final class Importer {
     }
   }
 
+  /** The points that were stored, and those that were not. */
+  record Counts(long stored, long rejected) {}
+
+  Counts counts() {
+    return new Counts(stored(), rejected());
+  }
+
+  /** Whether a request of a restore was dropped, since a delete had come before it. */
+  boolean wasOvertaken() {
+    return totals.overtaken().get();
+  }
+
+  /** Forgets the answers since, for one who will send those lines again. */
+  void goBackTo(Counts earlier) {
+    totals.stored().set(earlier.stored);
+    totals.rejected().set(earlier.rejected);
+    totals.overtaken().set(false);
+  }
+
   long stored() {
     return totals.stored().get();
   }

@@ -1,15 +1,15 @@
 package io.skerry.cli.admin;
 
 import io.skerry.api.admin.ReplicaLabelRules;
-import io.skerry.api.read.ExactLines;
-import io.skerry.base.Spelling;
 import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.gateway.replicas.Replicas;
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.LsmSettings;
+import io.skerry.lsm.scan.StoredKey;
 import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.DirectoryStore;
@@ -21,7 +21,7 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Retention;
 import io.skerry.storage.backup.BackupScan;
-import java.io.ByteArrayInputStream;
+import io.skerry.storage.backup.HeededDeletes;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
@@ -85,7 +85,7 @@ final class PointRestore implements Closeable {
       BackupScan scan,
       List<Selection> selections,
       ClusterSettings receiver,
-      Importer importer,
+      RestoreWriter writer,
       RestoredRange range,
       ShownPoints shown)
       throws IOException {
@@ -106,14 +106,14 @@ final class PointRestore implements Closeable {
               new CopyThreads(),
               () ->
                   new Batches(
-                      importer,
-                      new RestoredVoids(shown, ReplicaFilters.of(receiver).label()),
+                      writer,
+                      new RestoredVoids(shown),
                       range,
                       new CutScrapes(
                           range,
                           TimeUnit.MILLISECONDS.toNanos(intervalMillis),
                           mayCutScrapes ? selections : List.of())));
-      importer.finish();
+      writer.confirm();
       return series;
     } catch (IOException | MalformedException failure) {
       ErasureOptions.warnIfDeletedMeanwhile(
@@ -135,18 +135,28 @@ final class PointRestore implements Closeable {
   }
 
   private static final class Batches implements BackupScan.Sink {
-    private final Importer importer;
-    private final ExactLines lines;
+    private final RestoreWriter writer;
     private final RestoredRange range;
     private final CutScrapes cuts;
     private final RestoredVoids voids;
+    private RestoreWriter.Batch batch;
 
-    Batches(Importer importer, RestoredVoids voids, RestoredRange range, CutScrapes cuts) {
+    Batches(RestoreWriter writer, RestoredVoids voids, RestoredRange range, CutScrapes cuts) {
       this.range = range;
       this.cuts = cuts;
-      lines = new ExactLines(true, voids.replicaLabel());
       this.voids = voids;
-      this.importer = importer;
+      this.writer = writer;
+      batch = writer.newBatch();
+    }
+
+    @Override
+    public Optional<Selection> rangeOfTwins() {
+      return Optional.of(range.asked());
+    }
+
+    @Override
+    public void addTwins(SeriesKey key, Points part) throws IOException {
+      addLine(key, range.ofTwins(key, part));
     }
 
     @Override
@@ -161,7 +171,8 @@ final class PointRestore implements Closeable {
 
     @Override
     public void add(SeriesKey key, Points part) throws IOException {
-      addLine(key, RollupTexts.ofStored(key, voids.of(key, cuts.of(key, range.of(key, part)))));
+      addLine(
+          key, RollupTexts.ofStored(key, voids.setAside(key, cuts.of(key, range.of(key, part)))));
     }
 
     @Override
@@ -172,17 +183,28 @@ final class PointRestore implements Closeable {
     }
 
     private void addLine(SeriesKey key, Points points) throws IOException {
-      if (points.size() > 0) {
-        lines.add(key, Spelling.measurement(key.spelling(), key.metric()), points);
+      SeriesKey own = StoredKey.of(key, Slice.EMPTY).asSeries().spelled(key.spelling());
+      batch.add(new HeededDeletes.Part(own, points));
+      if (batch.bytes() >= BATCH_BYTES) {
+        send();
       }
-      if (lines.bytes() >= BATCH_BYTES) {
-        finish();
-      }
+    }
+
+    private void send() throws IOException {
+      writer.add(batch);
+      batch = writer.newBatch();
     }
 
     @Override
     public void finish() throws IOException {
-      importer.add("a batch of the backup", new ByteArrayInputStream(lines.take()));
+      send();
+      if (!voids.isEmpty()) {
+        writer.confirm();
+        for (HeededDeletes.Part part : voids.needed()) {
+          addLine(part.key(), part.points());
+        }
+        send();
+      }
     }
   }
 }

@@ -7,10 +7,12 @@ import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Feature;
 import io.skerry.base.format.Reviews;
 import io.skerry.cli.node.LogNodes;
 import io.skerry.cli.options.S3Options;
 import io.skerry.control.admin.AdminRequest.HoldRollups.Step;
+import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.StoreCheck;
 import io.skerry.series.Selection;
@@ -18,8 +20,10 @@ import io.skerry.storage.backup.BackupScan;
 import io.skerry.storage.backup.Catalog;
 import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.DataLossException;
+import io.skerry.storage.backup.HeededDeletes;
 import io.skerry.storage.backup.Progress;
 import io.skerry.storage.backup.Restore;
+import io.skerry.storage.backup.Workforce;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -130,12 +134,17 @@ public final class RestoreCommand extends AdminCommand {
       erasures.settleDoubts(
           scan.erasures(), limit -> scan.doubtfulSeries(copies, limit, new CopyThreads()));
 
+      erasures.settleUnrecorded(limit -> scan.unrecordedSeries(copies, limit, new CopyThreads()));
+      var deletes = new HeededDeletes(receiver, settings);
+      if (Feature.DELETES_BESIDE_COPIES.isOnAt(new LevelStore(receiver).level())) {
+        scan.erasures().onHeeded(receiver);
+      }
       try (var target = new RolledUpTarget(client, gateway(), receiver, points.matches, copies)) {
         boolean isOwn =
             ClusterSpec.load(receiver)
                 .map(ClusterSpec::id)
                 .equals(Optional.of(scan.backup().cluster().id()));
-        return copy(client, scan, copies, target, isOwn && opens(target, scan.backup()));
+        return copy(client, scan, copies, target, deletes, isOwn && opens(target, scan.backup()));
       }
     }
   }
@@ -155,6 +164,7 @@ public final class RestoreCommand extends AdminCommand {
       BackupScan scan,
       List<Selection> copies,
       RolledUpTarget target,
+      HeededDeletes deletes,
       boolean withBuckets)
       throws IOException {
     ClusterSettings settings = target.settings();
@@ -162,13 +172,15 @@ public final class RestoreCommand extends AdminCommand {
       rollups.checkRestore(scan, copies, settings);
     }
     var range = new RestoredRange(copies.getFirst(), scan.backup().settings(), settings);
-    Importer importer =
-        new Importer(
+    var writer =
+        new RestoreWriter(
             client,
             withBuckets
                 ? target.url("ns") + "&rollups=" + rollups.parameter()
                 : gateway() + "/api/v1/import?precision=ns",
-            /* hasPrecision= */ true);
+            ReplicaFilters.of(settings).label(),
+            deletes);
+    Importer importer = writer.importer();
     List<Selection> read = withBuckets ? target.inWholeBuckets() : copies;
     long series;
     try {
@@ -176,7 +188,7 @@ public final class RestoreCommand extends AdminCommand {
           withProgress(
               () ->
                   PointRestore.copy(
-                      scan, read, settings, importer, range, new ShownPoints(client, gateway())),
+                      scan, read, settings, writer, range, new ShownPoints(client, gateway())),
               () -> "restored %,d points".formatted(importer.stored()));
     } catch (IOException | MalformedException failure) {
       throw new IOException(
@@ -190,6 +202,9 @@ public final class RestoreCommand extends AdminCommand {
             .formatted(importer.stored(), series, scan.backup().title());
     if (range.textsLeftOut() > 0) {
       System.err.printf("Warning: left out %,d texts, which rollups drop%n", range.textsLeftOut());
+    }
+    if (!deletes.isEmpty()) {
+      System.err.println("Warning: deletes were made meanwhile, and it left their points out");
     }
     ErasureOptions.refuseIfDeletedMeanwhile(
         text, limit -> scan.deletedMeanwhile(read, limit, new CopyThreads()));
@@ -221,7 +236,12 @@ public final class RestoreCommand extends AdminCommand {
     }
     List<List<String>> founders = founders(restore.original());
     erasures.learn(restore.erasures(), client, s3, null);
-    erasures.settleDoubts(restore.erasures(), limit -> doubtfulSeries(source, restore, limit));
+    erasures.settleDoubts(
+        restore.erasures(), limit -> search(source, restore, BackupScan::doubtfulSeries, limit));
+    if (restore.erasures().mayLackLines()) {
+      erasures.settleUnrecorded(
+          limit -> search(source, restore, BackupScan::unrecordedSeries, limit));
+    }
     StoreCheck.run(target);
     ClusterSpec cluster;
     try {
@@ -267,15 +287,19 @@ public final class RestoreCommand extends AdminCommand {
         restore.erasures().plainDeletes());
   }
 
-  private static Collection<String> doubtfulSeries(ObjectStore source, Restore restore, int limit)
-      throws IOException {
+  private interface Search {
+    Collection<String> run(BackupScan scan, List<Selection> asked, int limit, Workforce workforce)
+        throws IOException;
+  }
+
+  private static Collection<String> search(
+      ObjectStore source, Restore restore, Search search, int limit) throws IOException {
     Catalog backup =
         restore.backup().orElseThrow(() -> new IOException("only a backup can be searched"));
     try (PointRestore files = new PointRestore()) {
-      return files
-          .open(source, OptionalLong.of(backup.number()))
-          .knowing(restore.erasures())
-          .doubtfulSeries(List.of(Selection.of()), limit, new CopyThreads());
+      BackupScan scan =
+          files.open(source, OptionalLong.of(backup.number())).knowing(restore.erasures());
+      return search.run(scan, List.of(Selection.of()), limit, new CopyThreads());
     }
   }
 

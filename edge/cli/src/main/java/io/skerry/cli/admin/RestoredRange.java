@@ -50,6 +50,17 @@ final class RestoredRange {
     return kept;
   }
 
+  /** Those to write of some twins outside the range. A bucket may hold any at a rolled-up time. */
+  Points ofTwins(SeriesKey key, Points part) {
+    Points kept = new Points();
+    for (int at = 0; at < part.size(); at++) {
+      if (!has(key, part.timestamps()[at]) && !isRolledUp(key, part.timestamps()[at])) {
+        kept.addFrom(part, at);
+      }
+    }
+    return kept;
+  }
+
   long textsLeftOut() {
     return textsLeftOut.sum();
   }

@@ -87,6 +87,7 @@ public final class DeleteKeeper {
   private final LateSweeps lateSweeps;
   private final TraceKeeper traces;
   private final ServingKeeper serving;
+  private final RestoreWait restores;
   private final Metrics.Gauge unpurgedGauge;
 
   /** The deletes that will share the next change of the settings, in their order. */
@@ -132,6 +133,7 @@ public final class DeleteKeeper {
     lateSweeps = new LateSweeps(around, roster, regions);
     traces = new TraceKeeper(around, roster, settings, lateSweeps);
     this.serving = serving;
+    restores = new RestoreWait(around, this::survey);
     unpurgedGauge =
         around
             .metrics()
@@ -297,6 +299,7 @@ public final class DeleteKeeper {
     Ticks ticks = around.ticks();
     audit.tick();
     traces.tick();
+    restores.look(now);
     if (!waiters.isEmpty()) {
       answerWaiters(now);
     }
@@ -359,6 +362,7 @@ public final class DeleteKeeper {
   }
 
   private void onRecorded(List<Asked> batch, List<Verdict> verdicts) {
+    restores.look(current());
     long lastId = current().lastId();
     boolean followed = serving.followersMayAnswer();
     settings.whenInForce(
@@ -471,7 +475,7 @@ public final class DeleteKeeper {
     for (Member node : roster.withRole(Role.STORAGE)) {
       if (node.up()) {
         settings.sendIfBehind(node);
-        around.link().send(node.address(), new ControlMessage.DeleteSurvey());
+        around.link().send(node.address(), new ControlMessage.DeleteSurvey(restores.heldFrom()));
       }
     }
   }

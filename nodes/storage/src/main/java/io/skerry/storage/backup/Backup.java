@@ -28,15 +28,18 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Copies what a running cluster has flushed into a store of backups, while the cluster works on.
- * Each region is taken at its own moment, none earlier than the start. Files never change and keep
- * their keys, so backups share them.
+ * Each region is taken at its own moment, none earlier than the start, and before any {@linkplain
+ * DeletesBeside later delete}. Files never change and keep their keys, so backups share them.
  */
 public final class Backup {
   private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
@@ -48,6 +51,7 @@ public final class Backup {
   private final ClusterSpec cluster;
   private final Census census;
   private final AtomicLong holdSerials = new AtomicLong();
+  private final AtomicLong latestDeleteCopied = new AtomicLong();
 
   /**
    * The files and manifests that the target had before the finished run chose its own. The cluster
@@ -57,6 +61,7 @@ public final class Backup {
 
   private List<ManifestKey> committed = List.of();
   private long movedSince;
+  private LongSupplier clockNanos = () -> 0;
 
   /**
    * Takes the target for this cluster, or says why it cannot be used. The cluster is to be flushed
@@ -84,6 +89,11 @@ public final class Backup {
     movedSince = number;
   }
 
+  /** Without a clock, it notices a delete only in the manifests that it comes to. */
+  public void watchBy(LongSupplier nanos) {
+    clockNanos = nanos;
+  }
+
   /** The same as below, for a cluster that has no copies. */
   public Catalog run(long startedMillis) throws IOException {
     return run(startedMillis, "", new UUID(0, 0));
@@ -107,16 +117,22 @@ public final class Backup {
       Map<Integer, ManifestKey> before = new HashMap<>();
       previous.forEach(key -> before.put(key.region(), key));
       List<String> found = copiesInTarget();
-      long deletedThrough =
-          SettingsStore.load(copier.source()).get(Deletes.SETTING).appliedThrough();
-      List<ManifestKey> manifests =
-          copier.forNewestManifests(
-              cluster,
-              region ->
-                  new Hold(
-                      copier.source(),
-                      () -> Holds.key(region, startedMillis, holdSerials.incrementAndGet())),
-              (key, hold) -> Optional.of(copy(key, before.get(key.region()), hold)));
+      Deletes atStart = SettingsStore.load(copier.source()).get(Deletes.SETTING);
+      long deletedThrough = atStart.appliedThrough();
+      IntFunction<Hold> holds =
+          region ->
+              new Hold(
+                  copier.source(),
+                  () -> Holds.key(region, startedMillis, holdSerials.incrementAndGet()));
+      List<ManifestKey> manifests;
+      try (var deletes =
+          new DeletesBeside(copier.source(), atStart, holds.apply(Holds.ALL_REGIONS), clockNanos)) {
+        manifests =
+            copier.forNewestManifests(
+                cluster,
+                holds,
+                (key, hold) -> Optional.of(copy(key, before.get(key.region()), hold, deletes)));
+      }
       // After the manifests, so that no region has dropped what the settings would still show.
       ClusterSettings settings = SettingsStore.load(copier.source());
       if (settings.get(Deletes.SETTING).forgottenLapse() > deletedThrough) {
@@ -129,9 +145,11 @@ public final class Backup {
       int level = new LevelStore(copier.source()).readableLevel();
       maskPatterns(latest);
       String token = Feature.BACKUP_TOKENS.isInDataOf(level) ? leaveToken(number, random) : "";
+      long undoesFrom =
+          Feature.DELETES_BESIDE_COPIES.isOnAt(level) ? latestDeleteCopied.get() + 1 : 0;
       ClusterSettings noted =
           settings
-              .with(Catalog.SOURCE, new Catalog.Source(deletedThrough, location, token))
+              .with(Catalog.SOURCE, new Catalog.Source(deletedThrough, location, token, undoesFrom))
               .with(Catalog.AUDIT, new Catalog.Audit(cluster.id(), pages));
       if (noted.has(AuditLog.RECENT)) {
         noted = noted.with(AuditLog.RECENT, noted.get(AuditLog.RECENT).withPatternsMasked());
@@ -273,11 +291,42 @@ public final class Backup {
     return page.get();
   }
 
-  private ManifestKey copy(ManifestKey key, @Nullable ManifestKey before, Hold hold)
+  private ManifestKey copy(
+      ManifestKey newest, @Nullable ManifestKey before, Hold hold, DeletesBeside deletes)
+      throws IOException {
+    deletes.onProgress();
+    Copier.Step onProgress =
+        () -> {
+          hold.renewIfTaken();
+          deletes.onProgress();
+        };
+    StoredManifest manifest = StoredManifest.load(copier.source(), newest);
+    // Only the flush's manifests tell how far back a region still has every earlier write.
+    if (deletes.areIn(manifest) && !committed.isEmpty()) {
+      List<ManifestKey> floors =
+          Stream.concat(committed.stream(), Stream.ofNullable(before)).toList();
+      try {
+        ManifestKey earlier = deletes.lastBefore(newest, floors).orElse(newest);
+        if (!earlier.equals(newest)) {
+          return copy(earlier, StoredManifest.load(copier.source(), earlier), before, onProgress);
+        }
+      } catch (NoSuchFileException | DataLossException | MalformedException gone) {
+        LOG.warn(
+            "region {} is copied as a delete has left it: {}", newest.region(), gone.toString());
+      }
+    }
+    return copy(newest, manifest, before, onProgress);
+  }
+
+  private ManifestKey copy(
+      ManifestKey key,
+      StoredManifest manifest,
+      @Nullable ManifestKey before,
+      Copier.Step onProgress)
       throws IOException {
     Set<FileInfo> listed = before == null ? Set.of() : filesOf(before);
-    StoredManifest manifest = StoredManifest.load(copier.source(), key);
-    copier.copyFiles(manifest, listed, Copier.LossPolicy.FAIL, hold::renewIfTaken);
+    copier.copyFiles(manifest, listed, Copier.LossPolicy.FAIL, onProgress);
+    latestDeleteCopied.accumulateAndGet(manifest.tombstones().appliedThrough(), Math::max);
     ManifestKey copy = key.at(Catalog.FOLDER + key.key());
     if (!copy.equals(before) || listed.isEmpty() || !listed.equals(filesOf(manifest))) {
       manifest.save(target, copy.key());

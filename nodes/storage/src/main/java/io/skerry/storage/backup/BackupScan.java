@@ -8,6 +8,7 @@ import io.skerry.lsm.FileStore;
 import io.skerry.lsm.LapseIndex;
 import io.skerry.lsm.TombstoneIndex;
 import io.skerry.lsm.Volumes;
+import io.skerry.lsm.scan.DeleteReach;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Spellings;
 import io.skerry.series.Bucket;
@@ -27,6 +28,9 @@ import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RolledUpTimes;
 import io.skerry.series.retention.Selector;
+import io.skerry.series.retention.TakenPoints;
+import io.skerry.series.retention.TimeRanges;
+import io.skerry.series.retention.UnnotedDoubts;
 import io.skerry.storage.data.LineSpellings;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.services.Lineage;
@@ -36,6 +40,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -70,6 +75,14 @@ public final class BackupScan {
 
     /** Takes points as a query shows them, with a pair joined. */
     default void see(SeriesKey key, Points part) {}
+
+    /** The range at whose ends it wants {@linkplain #addTwins twins}, if any. */
+    default Optional<Selection> rangeOfTwins() {
+      return Optional.empty();
+    }
+
+    /** Takes a replica's hidden samples outside that range, which a delete of it takes too. */
+    default void addTwins(SeriesKey key, Points part) throws IOException {}
   }
 
   private static final int PART_POINTS = 4096;
@@ -85,6 +98,7 @@ public final class BackupScan {
   private final Cutoffs visible;
   private final Cutoffs pastGrace;
   private final LapseIndex lapses;
+  private final DeleteReach reach;
   private UndoneDeletes undone = new UndoneDeletes(List.of(), 0);
 
   /**
@@ -120,6 +134,7 @@ public final class BackupScan {
             .get(Retention.SETTING)
             .purgeable()
             .amongBucketsOf(new RolledUpTimes(catalog.settings()).coarsestMillis());
+    reach = DeleteReach.of(catalog.settings());
     lapses = new LapseIndex(catalog.settings().get(Lapses.SETTING));
   }
 
@@ -160,11 +175,16 @@ public final class BackupScan {
     AtomicLong series = new AtomicLong();
     forEachRegion(
         workforce,
-        (stored, view) -> {
+        (stored, view, beneath) -> {
           Sink sink = sinks.get();
           show(view, sink);
           Sink spelled = spelling(view, selections, stored.spellings(), sink);
           series.addAndGet(scan(view, selections, receiver, spelled));
+          Optional<Selection> range = sink.rangeOfTwins();
+          if (range.isPresent() && reach.pairNanos() > 0) {
+            copyTwins(view, beneath, selections, range.get(), receiver, spelled);
+          }
+          sink.finish();
         });
     return series.get();
   }
@@ -189,7 +209,7 @@ public final class BackupScan {
       throws IOException {
     List<Deletes.Delete> doubts =
         erasures.doubtsFor(catalog.cluster(), listedDeletes(), store, manifests(), workforce);
-    return seriesTakenBy(doubts, asked, limit, workforce);
+    return seriesTakenBy(doubts, BackupScan::nameOf, asked, limit, workforce);
   }
 
   /** Likewise some that a delete takes which was made since the erasures were learnt. */
@@ -203,22 +223,45 @@ public final class BackupScan {
         new AuditedDeletes(
             catalog.cluster(), lines.stream().map(AuditLine::withDoubtsTaken).toList());
     audited.search(store, manifests(), workforce);
-    return seriesTakenBy(audited.deletes(), asked, limit, workforce);
+    return seriesTakenBy(audited.deletes(), BackupScan::nameOf, asked, limit, workforce);
+  }
+
+  /**
+   * Some that an erasure may have meant of which there is {@linkplain LaterErasures#mayLackLines no
+   * record}.
+   */
+  public SortedSet<String> unrecordedSeries(List<Selection> asked, int limit, Workforce workforce)
+      throws IOException {
+    if (!erasures.mayLackLines()) {
+      return new TreeSet<>();
+    }
+    var delete =
+        new Deletes.Delete(
+            Long.MAX_VALUE, 0, 0, UnnotedDoubts.UNRECORDED, Deletes.Reach.EVERYWHERE);
+    return seriesTakenBy(List.of(delete), _ -> "", asked, limit, workforce);
+  }
+
+  private static String nameOf(Deletes.Delete delete) {
+    return "delete " + delete.id() + ": ";
   }
 
   private SortedSet<String> seriesTakenBy(
-      List<Deletes.Delete> deletes, List<Selection> asked, int limit, Workforce workforce)
+      List<Deletes.Delete> deletes,
+      Function<Deletes.Delete, String> naming,
+      List<Selection> asked,
+      int limit,
+      Workforce workforce)
       throws IOException {
     SortedSet<String> found = new ConcurrentSkipListSet<>();
     forEachRegion(
         workforce,
-        (stored, view) -> {
+        (stored, view, _) -> {
           for (Deletes.Delete delete : deletes.stream().filter(stored::lacks).toList()) {
             for (Selection both : overlaps(delete.deletion(), asked)) {
               try (SeriesCursor cursor = view.open(both, IN_PARTS)) {
                 while (found.size() < limit && cursor.next()) {
                   if (hasPoint(cursor)) {
-                    found.add("delete " + delete.id() + ": " + cursor.key());
+                    found.add(naming.apply(delete) + cursor.key());
                   }
                 }
               }
@@ -255,8 +298,13 @@ public final class BackupScan {
   }
 
   private interface RegionJob {
-    /** The view is without the points of the deletes that the stored manifest lacks. */
-    void run(StoredManifest stored, SeriesSnapshot view) throws IOException;
+    /**
+     * The view is without the points of the deletes that the stored manifest lacks.
+     *
+     * @param beneath finds what a delete would take there outside its range
+     */
+    void run(StoredManifest stored, SeriesSnapshot view, Function<Deletion, TakenPoints> beneath)
+        throws IOException;
   }
 
   private void forEachRegion(Workforce workforce, RegionJob job) throws IOException {
@@ -286,7 +334,8 @@ public final class BackupScan {
                   pairInterval,
                   hidden,
                   () -> {})) {
-            job.run(stored, view);
+            job.run(
+                stored, view, deletion -> files.beneath(deletion, reach, manifest.files(), hidden));
             return region;
           } catch (UncheckedIOException failure) {
             throw new IOException(failure.getMessage(), failure);
@@ -326,6 +375,11 @@ public final class BackupScan {
       }
 
       @Override
+      public void addTwins(SeriesKey key, Points part) throws IOException {
+        sink.addTwins(key.spelled(spellings.of(key)), part);
+      }
+
+      @Override
       public void finish() throws IOException {
         sink.finish();
       }
@@ -339,13 +393,61 @@ public final class BackupScan {
       List<Selection> earlier = selections.subList(0, index);
       Selection asked = selections.get(index);
       Predicate<SeriesKey> isNew = key -> earlier.stream().noneMatch(other -> other.matches(key));
-      Selection apart =
-          asked.withMatchers(
-              Selection.of(Matcher.COPIES_AS_STORED).and(asked.matchers()).matchers());
-      series += copyAll(view.open(apart, IN_PARTS), isNew, receiver, sink);
+      series += copyAll(view.open(asStored(asked), IN_PARTS), isNew, receiver, sink);
     }
-    sink.finish();
     return series;
+  }
+
+  private static Selection asStored(Selection asked) {
+    return asked.withMatchers(
+        Selection.of(Matcher.COPIES_AS_STORED).and(asked.matchers()).matchers());
+  }
+
+  private void copyTwins(
+      SeriesSnapshot view,
+      Function<Deletion, TakenPoints> beneath,
+      List<Selection> selections,
+      Selection range,
+      Cutoffs receiver,
+      Sink sink)
+      throws IOException {
+    for (Selection asked : selections.stream().filter(each -> !each.namesReplica()).toList()) {
+      Deletion deletion =
+          new Deletion(List.of(Selector.of(asked.matchers())), range.minNanos(), range.maxNanos())
+              .takingWholeBuckets(true);
+      TakenPoints taken = beneath.apply(deletion);
+      for (DeleteReach.End end : reach.endsOf(deletion)) {
+        Selection outside =
+            end.isStart()
+                ? asked.between(end.minNanos(), range.minNanos() - 1)
+                : asked.between(range.maxNanos() + 1, end.maxNanos());
+        try (SeriesCursor cursor = view.open(asStored(outside), IN_PARTS)) {
+          while (cursor.next()) {
+            copyTaken(cursor, taken, receiver, sink);
+          }
+        }
+      }
+    }
+  }
+
+  private void copyTaken(SeriesCursor cursor, TakenPoints taken, Cutoffs receiver, Sink sink)
+      throws IOException {
+    SeriesKey key = cursor.key();
+    TimeRanges times = taken.addTo(TimeRanges.NONE, key);
+    if (times.isEmpty() || RollupMark.ends(key.bytes(), key.offset(), key.length())) {
+      return;
+    }
+    long fromNanos = Math.min(visible.of(key), receiver.of(key));
+    Points twins = new Points();
+    do {
+      for (int at = 0; at < cursor.points().size(); at++) {
+        long nanos = cursor.points().timestamps()[at];
+        if (nanos >= fromNanos && times.contains(nanos)) {
+          twins.addFrom(cursor.points(), at);
+        }
+      }
+    } while (cursor.nextPart());
+    sink.addTwins(key, twins);
   }
 
   private long copyAll(

@@ -44,11 +44,16 @@ public record Catalog(
    * @param deletedThrough the deletes up to this id had finished before any region was copied
    * @param store where the cluster's own store is; empty in a backup of 0.4.0
    * @param token the key of an object with a random name, which the backup left in that store
+   * @param undoesFrom no region was copied after a delete of this id or a higher one; 0 if unknown
    */
-  public record Source(long deletedThrough, String store, @Since(4) String token) {}
+  public record Source(
+      long deletedThrough,
+      String store,
+      @Since(4) String token,
+      @Since(feature = Feature.DELETES_BESIDE_COPIES) long undoesFrom) {}
 
   static final Setting<Source> SOURCE =
-      Setting.of("backup-source", Source.class, new Source(0, "", ""));
+      Setting.of("backup-source", Source.class, new Source(0, "", "", 0));
 
   /**
    * The audit pages that the store of backups had when a backup finished.

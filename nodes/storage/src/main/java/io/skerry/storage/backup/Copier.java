@@ -182,8 +182,7 @@ public final class Copier {
    * @param onLoss what to do about a file that the source lacks or has damaged
    * @param onProgress runs after each file that took time
    */
-  void copyFiles(
-      StoredManifest manifest, Set<FileInfo> listed, LossPolicy onLoss, Runnable onProgress)
+  void copyFiles(StoredManifest manifest, Set<FileInfo> listed, LossPolicy onLoss, Step onProgress)
       throws IOException {
     Map<String, Long> sizes = new HashMap<>();
     for (String folder : manifest.folders()) {
@@ -269,6 +268,10 @@ public final class Copier {
         LOG.warn("the copy of {} was missing or damaged, and is made again", file.name());
       }
     }
+  }
+
+  interface Step {
+    void run() throws IOException;
   }
 
   interface RegionJob {

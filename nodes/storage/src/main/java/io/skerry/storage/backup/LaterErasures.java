@@ -12,6 +12,7 @@ import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.UnnotedDoubts;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -79,6 +80,15 @@ public final class LaterErasures {
   private boolean takesDoubts;
   private boolean undoesPlainDeletes;
 
+  /** See {@link Catalog.Source#undoesFrom}. */
+  private long undoesFrom;
+
+  /** Whether the copied cluster is known to have had a retention, now or earlier. */
+  private boolean mayHaveExpired;
+
+  /** The receiver, if the restore leaves out the points of its deletes meanwhile. */
+  private @Nullable ObjectStore heeded;
+
   /** A running cluster's store, and the lines that it had when it was first read. */
   private record Source(ObjectStore store, List<AuditLine> lines) {}
 
@@ -111,6 +121,8 @@ public final class LaterErasures {
             backup.startedMillis(),
             backup.settings().get(Deletes.SETTING).lastId(),
             backup.formatLevel());
+    erasures.undoesFrom = backup.source().undoesFrom();
+    erasures.mayHaveExpired = latest.settings().has(Retention.SETTING);
     erasures.own.addAll(erasures.read(backups, erasures.ownPages, erasures.ownGaps));
     // The newest lines are in the settings, which a store of backups has in its catalogs.
     AuditLog.Page newest = latest.settings().get(AuditLog.RECENT);
@@ -157,30 +169,51 @@ public final class LaterErasures {
   }
 
   List<AuditLine> learnFromCopied(ObjectStore cluster) throws IOException {
+    mayHaveExpired |= SettingsStore.load(cluster).has(Retention.SETTING);
     List<AuditLine> lines = read(cluster, ownPages, ownGaps);
     own.addAll(lines);
     return lines;
   }
 
-  /** The deletes that the clusters it has learnt from have made since it did. */
+  /** Says that the restore's writes are ordered with the deletes of one of those clusters. */
+  public void onHeeded(ObjectStore receiver) {
+    heeded = receiver;
+  }
+
+  /**
+   * The deletes that the clusters it has learnt from have made since it did. Of those that are
+   * heeded it gives only the doubts.
+   */
   public List<AuditLine> deletesMeanwhile() throws IOException {
-    return meanwhile(lines -> lines.stream().filter(line -> !line.isPurge()).toList());
+    Set<AuditLine> added = new TreeSet<>(AuditLog.OLDEST_FIRST);
+    for (Source source : sources) {
+      for (AuditLine line :
+          meanwhile(source, lines -> lines.stream().filter(each -> !each.isPurge()).toList())) {
+        if (!source.store.equals(heeded)) {
+          added.add(line);
+        } else if (line.hasDoubts()) {
+          added.add(line.onlyDoubts());
+        }
+      }
+    }
+    return List.copyOf(added);
   }
 
   /** Those that have become erasures since. */
   List<AuditLine> erasuresMeanwhile() throws IOException {
-    return meanwhile(AuditLog::erasuresAmong);
-  }
-
-  private List<AuditLine> meanwhile(UnaryOperator<List<AuditLine>> kind) throws IOException {
     Set<AuditLine> added = new TreeSet<>(AuditLog.OLDEST_FIRST);
     for (Source source : sources) {
-      Set<AuditLine> before = Set.copyOf(kind.apply(source.lines));
-      kind.apply(read(source.store, new HashSet<>(), new HashSet<>())).stream()
-          .filter(line -> !before.contains(line))
-          .forEach(added::add);
+      added.addAll(meanwhile(source, AuditLog::erasuresAmong));
     }
     return List.copyOf(added);
+  }
+
+  private List<AuditLine> meanwhile(Source source, UnaryOperator<List<AuditLine>> kind)
+      throws IOException {
+    Set<AuditLine> before = Set.copyOf(kind.apply(source.lines));
+    return kind.apply(read(source.store, new HashSet<>(), new HashSet<>())).stream()
+        .filter(line -> !before.contains(line))
+        .toList();
   }
 
   /** Whether it and the copied store each have a delete that the other lacks. */
@@ -253,6 +286,23 @@ public final class LaterErasures {
   public List<AuditLine> undoPlainDeletes() {
     undoesPlainDeletes = true;
     return undoneInCopy().stream().sorted(AuditLog.OLDEST_FIRST).toList();
+  }
+
+  /** Whether any region may have been copied after one of those. */
+  public boolean mayLackPointsOf(AuditLine delete) {
+    return undoesFrom == 0 || delete.id() < undoesFrom;
+  }
+
+  /**
+   * Whether there may be an erasure since the backup that left no line. Below format level 6, an
+   * InfluxDB delete that was sure of no series stored nothing. It was refused unless the cluster no
+   * longer had the points that it might mean, as after their expiry or another delete.
+   */
+  public boolean mayLackLines() {
+    return latest != null
+        && !Feature.DOUBTFUL_FILTERS.isInDataOf(level)
+        && (mayHaveExpired
+            || plainDeletes().stream().anyMatch(line -> line.requestKeys().isEmpty()));
   }
 
   /** The lines of the deletes that the restored settings have, and that are undone all the same. */

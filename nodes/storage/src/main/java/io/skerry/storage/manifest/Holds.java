@@ -20,6 +20,9 @@ public final class Holds {
   /** A node deletes a hold that it has seen for this long, so a dead backup holds nothing. */
   public static final Duration LEASE = Duration.ofMinutes(10);
 
+  /** In place of a region's id, for a hold on every region. 0.9.0 holds nothing for it. */
+  public static final int ALL_REGIONS = 999_999_999;
+
   private static final String FIRM = "-firm";
   private static final String PREFIX = "cluster/holds/";
   private static final Pattern KEY =
@@ -52,6 +55,9 @@ public final class Holds {
   /** The folders that a hold covers: its region's, and those of the ancestors' shared files. */
   public static List<String> folders(String hold, RegionLayout layout) {
     int region = Integer.parseInt(hold.substring(PREFIX.length(), hold.indexOf('-')));
+    if (region == ALL_REGIONS) {
+      return List.of(ManifestKey.PREFIX, "regions/");
+    }
     // A node that has not heard of a region deletes nothing that the region could list.
     return region >= layout.idLimit()
         ? List.of()

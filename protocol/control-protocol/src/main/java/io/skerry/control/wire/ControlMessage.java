@@ -239,9 +239,13 @@ public sealed interface ControlMessage {
       long incarnation, long askedAfterNanos, Optional<ClusterSettings> newer, long clockNanos)
       implements ControlMessage {}
 
-  /** Asks a storage node to go on with the deletes in the settings, and for its progress. */
+  /**
+   * Asks a storage node to go on with the deletes in the settings, and for its progress.
+   *
+   * @param heldFrom it may begin only those with a lower id; 0 from 0.9.0, which holds none back
+   */
   @Tag(31)
-  record DeleteSurvey() implements ToNode {}
+  record DeleteSurvey(long heldFrom) implements ToNode {}
 
   /**
    * The answer to a {@link DeleteSurvey}.

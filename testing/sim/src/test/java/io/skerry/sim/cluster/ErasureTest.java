@@ -22,6 +22,7 @@ import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.FormerRollups;
 import io.skerry.series.retention.Policy;
+import io.skerry.series.retention.RestoredWrites;
 import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.RollupPeriods;
 import io.skerry.series.retention.Selector;
@@ -161,6 +162,25 @@ final class ErasureTest {
     levels.forget(levels.recordsOf(old.id()));
     world.network().heal();
     world.await("its end", Duration.ofSeconds(5), () -> !old.running());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeleteCoversTheWriteOfARestoreThatWasLetInBeforeIt(boolean gatewayDies) throws Exception {
+    String sign = RestoredWrites.sign(0, 1);
+    assertThat(RestoredWrites.begin(world.store(), sign)).isTrue();
+    List<AdminReply> replies = new ArrayList<>();
+    operator.call(delete(CUSTOMER), replies::add);
+    world.runFor(Duration.ofSeconds(10));
+    write(CUSTOMER);
+    if (!gatewayDies) {
+      world.store().delete(sign);
+    }
+    world.await("the delete", Duration.ofSeconds(gatewayDies ? 25 : 3), () -> !replies.isEmpty());
+    assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
+    assertThat(cluster.placesThatHold(CUSTOMER)).isEmpty();
+    assertThat(world.store().get(sign)).isEmpty();
+    assertThat(RestoredWrites.begin(world.store(), RestoredWrites.sign(0, 2))).isFalse();
   }
 
   @Test

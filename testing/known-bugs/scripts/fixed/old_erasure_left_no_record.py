@@ -25,7 +25,7 @@ if CONTROL:
 c.down()
 code, text = c.run('restore', '--from', DATA + '/backups', '--store', DATA + '/new')
 if code:
-    assert '--doubtful-erasures' in text, text
+    assert 'jane' in text and ('--doubtful-erasures' if CONTROL else '--accept-unknown-erasures') in text, text
     verdict(False, 'the restore asks: ' + text)
 back = Cluster('new', n=(3, 1, 1, 1), store=DATA + '/new').export('{customer="jane"}')[1]
 verdict(bool(back), f'the restore asks nothing, and has {list(back)}')
