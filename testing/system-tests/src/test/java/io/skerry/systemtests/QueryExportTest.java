@@ -87,6 +87,10 @@ class QueryExportTest {
         .containsExactly(METERS + "|" + sum, METERS + "|" + 2 * sum, METERS + "|" + 3 * sum);
     assertThat(sql(months.formatted(export("total.csv", MONTHS, "--query=sum(" + bills + ")"))))
         .containsExactly("1|" + sum, "1|" + 2 * sum, "1|" + 3 * sum);
+    // Its selectors are read once, and each use overwrites their values.
+    String thrice = "--query=B * 5 - B - B * 3".replace("B", bills);
+    assertThat(sql(months.formatted(export("thrice.csv", MONTHS, thrice, "--label-columns"))))
+        .containsExactly(METERS + "|" + sum, METERS + "|" + 2 * sum, METERS + "|" + 3 * sum);
   }
 
   @Test

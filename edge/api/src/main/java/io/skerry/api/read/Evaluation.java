@@ -287,10 +287,11 @@ final class Evaluation implements AutoCloseable {
   }
 
   ReadTask taskOf(Query query) {
-    return request
-        .parameters()
-        .scope()
-        .narrow(ReadTask.Evaluate.of(query.fragments()), request.replicas());
+    return taskOf(query.fragments());
+  }
+
+  ReadTask taskOf(List<Fragment> fragments) {
+    return request.parameters().scope().narrow(ReadTask.Evaluate.of(fragments), request.replicas());
   }
 
   @Override

@@ -65,6 +65,7 @@ final class PartsExport {
           QueryBudget kept = request.budget().newPart()) {
         kept.reserve((long) parts * Spool.BLOCK_BYTES);
         Query query = read(whole, slice, memory);
+        var fragments = new DistinctFragments(query.fragments());
         Spool bins = Objects.requireNonNull(spool);
         query.finishInParts(
             new Iterator<>() {
@@ -81,7 +82,7 @@ final class PartsExport {
 
               @Override
               public List<List<Partial>> next() {
-                return Evaluation.load(Stream.of(pieces.next()), query, memory);
+                return fragments.outputs(pieces.next(), memory);
               }
             },
             kept,
@@ -123,7 +124,8 @@ final class PartsExport {
   private Query read(Query whole, int slice, QueryBudget memory) throws IOException {
     Query query = whole.alone(slice, joinsInRegions, memory);
     try {
-      var _ = request.gather(evaluation.taskOf(query), _ -> newSpool(), this::add);
+      var task = evaluation.taskOf(new DistinctFragments(query.fragments()).toRead());
+      var _ = request.gather(task, _ -> newSpool(), this::add);
       return query;
     } catch (QueryException failure) {
       if (!joinsInRegions || !(QueryBudget.wasOutgrown(failure) || TypeLabels.stopped(failure))) {
