@@ -36,6 +36,23 @@ The meters had only 7 or 13 readings, so this shows that the results fit, and no
 
 So the check of siblings takes the first recipe to about eight times the time of a streamed one, on such short series. The gateway finishes the parts on one thread.
 
+## Finishing them sooner
+
+The same three months of 2M meters with 7 readings, on two storage nodes. Eight cores were shared with other work, so seconds say little, and these are CPU-seconds of the gateway and of the storage nodes. Each is one run, or a cluster's first and last. Every file had the same rows in each build.
+
+| Build | `bills.csv` | `by-meter.csv` | That recipe before it [looked between sites](bugs/by_meter_misses_fall_between_sites.md) |
+| --- | --- | --- | --- |
+| Before | 55 + 67 | 262 + 165 | |
+| A part is divided again, into pieces of about 32 KiB | 39 + 65 | 214 + 173 | |
+| An entry's hash is taken from its bytes | 38 + 64, 29 + 51 | 174 + 124 | 96 + 77 |
+| Equal fragments are read once | 32 + 54, 30 + 44 | 152 + 83 | 88 + 73 |
+
+Java Flight Recorder ran in both `bills.csv` of the first two rows and in the second's `by-meter.csv`. `unchecked.csv`, which streams, took 9 to 10 + 61 to 69 throughout.
+
+A quarter of the gateway's time had gone into sorting parts of 8,000 meters, and most of the rest into joins whose tables missed the processor's cache. I expected more of the last step: the gateway still sorts and joins each copy. It is kept since it also spares the spool.
+
+**What stands in the way.** One thread of the gateway finishes all parts, so `bills.csv` takes 30 s or more where a streamed export took 12. Parts share nothing, and could be finished side by side, each with a plan of its own. That was not built.
+
 ## A meter that moves back
 
 A series' anchor is wrong if a sibling has a later reading before the month.

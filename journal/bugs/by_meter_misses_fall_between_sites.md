@@ -10,6 +10,6 @@ Left by [the fix of that recipe](by_meter_bills_a_fall.md), and noted by the ind
 
 **Not chosen.** A subquery of each hour's highest reading misses a fall that is made up within the hour. PromQL cannot merge two series' readings, so nothing exact exists for series that take turns.
 
-**Cost.** A meter that changes twice in one month, or reports from two sites at once, gets NaN even if it never fell. The page says how to get its figure.
+**Cost.** A meter that changes twice in one month, or reports from two sites at once, gets NaN even if it never fell. The page says how to get its figure. For 2M meters the gateway takes [1.7 times the CPU](../fleet-bills.md#finishing-them-sooner).
 
 **Test.** `BillingPageTest.checkChangesOfSite`.
