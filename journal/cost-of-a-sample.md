@@ -153,5 +153,5 @@ Nothing in the source stood out that the two rounds above had not tried. The one
 
 | Tried or weighed | Result |
 | --- | --- |
-| Keep libdeflate's state from one body to the next | 155 and 152 ns a point became 150 and 150. That is a thousandth of a gateway, for native memory to look after. Dropped |
+| Keep libdeflate's state from one body to the next | 155 and 152 ns a point became 150 and 150. That is a thousandth of a gateway, for native memory to look after. Dropped, and [kept later](a-quarter-of-the-day.md#the-changes) |
 | Keep the witness file open | Opening it is 0.7% of a gateway. Not measured, and dropped: a file that someone deleted would stay lost until a restart |

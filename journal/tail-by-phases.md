@@ -57,7 +57,7 @@ Its writes took 35 ms at the median and 105 at the p99. Figures are the longest 
 | The slowest 2% | **95.6** | 10.7 | 10.3 | 10.6 | 7.2 |
 
 The disk was the longest stall in 95% of the slowest writes. In 28 s it stalled 34 times for over 20 ms, and for up to 150. One disk takes three journals, their files of runs, the store and twelve caches there, about 200 MB/s by arithmetic.
-**What those syncs waited for was not found, and the aim of 50 ms is missed.**
+**What those syncs waited for was not found, and the aim of 50 ms is missed.** It was [found later](reused-runs.md).
 
 ### What holds up a sync
 
