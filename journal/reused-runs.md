@@ -38,3 +38,5 @@ A file of runs now takes over a spare of either kind, and is cut to its size. Sp
 | A tick of 24 ms | About 6 ms off every wait, for more CPU |
 
 In `RegroupTest`, a log at its budget freed 1.9 times what it journalled, and now frees 0.13 times, mostly index files. That first figure is with files of runs reusable but no room past the budget.
+
+On real files, a twentieth of the day ran with two topics of 64 MiB, once for each build. In seconds 120 to 240 a log node freed 209 MiB before and 5 after, and its folder's peak grew from 134 to 146 MiB.
