@@ -61,8 +61,13 @@ public final class StorageNode implements Node {
   private static final Duration CALM_TICK = Duration.ofMillis(800);
   private static final Duration IDLE_TICK = Duration.ofSeconds(1);
 
-  /** Each region is checked for expired files, and swept, once in so many deletion delays. */
+  /**
+   * Each region is checked for expired files, and may be swept, once in so many deletion delays.
+   */
   private static final int DELAYS_PER_ROUND = 6;
+
+  private static final Duration SWEEP_PERIOD = Duration.ofMinutes(30);
+  private static final int SWEEPS_PER_ROUND = 12;
 
   /** About 30 times what a review takes for a region. */
   private static final long REVIEW_GAP_NANOS_PER_REGION = 150_000;
@@ -92,6 +97,7 @@ public final class StorageNode implements Node {
   private Loop.@Nullable Timer putOffReview;
   private long reviewedNanos;
   private long roundNanos;
+  private long rounds;
   private int roundLevel;
   private boolean reviewScheduled;
   private boolean ready;
@@ -272,8 +278,8 @@ public final class StorageNode implements Node {
     int level = services.context().formats().level();
     if (loop.nowNanos() - roundNanos > roundPeriod || level > roundLevel) {
       roundNanos = loop.nowNanos();
+      lookOverFiles(level > roundLevel ? 1 : roundsPerSweep(roundPeriod));
       roundLevel = level;
-      lookOverFiles();
     }
     workers.files().results().takeDue().ifPresent(this::offerResults);
     if (!ready && link.hasOrders() && regions.all().stream().allMatch(Region::settled)) {
@@ -300,13 +306,24 @@ public final class StorageNode implements Node {
     }
   }
 
-  private void lookOverFiles() {
+  /**
+   * Each sweep is two listings, so a short deletion delay does not hasten those of many regions.
+   */
+  private long roundsPerSweep(long periodNanos) {
+    long most = Math.max(1, SWEEP_PERIOD.toNanos() / Math.max(1, periodNanos));
+    return Math.clamp(regions.all().size() / SWEEPS_PER_ROUND, 1, most);
+  }
+
+  private void lookOverFiles(long roundsPerSweep) {
+    rounds++;
     for (Region region : regions.all()) {
       Leader leader = region.openLeader();
       if (leader != null) {
         workers.files().compactor().offer(leader.checkpointer());
       }
-      if (leader != null && region.data().checkpoint().version() > 0) {
+      if (leader != null
+          && region.data().checkpoint().version() > 0
+          && (region.id() + rounds) % roundsPerSweep == 0) {
         workers.files().janitor().sweepLater(leader.checkpointer());
       }
     }

@@ -185,6 +185,20 @@ class CallWindowTest {
   }
 
   @Test
+  void aCallSeemsQueuedWhileEarlierOnesAreAnsweredAndNotOnceItIsOvertaken() {
+    long millis = 1_000_000;
+    CallWindow window = new CallWindow(0);
+    var calls = IntStream.range(0, 3).mapToObj(_ -> window.ask(StoreNeed.READ, () -> {})).toList();
+    window.admit(0);
+    assertThat(calls.get(1).seemsQueued(500 * millis)).isFalse();
+    calls.get(0).onAnswered(600 * millis, 600 * millis);
+    assertThat(calls.get(1).seemsQueued(1_000 * millis)).isTrue();
+    assertThat(calls.get(1).seemsQueued(2_000 * millis)).isFalse();
+    calls.get(2).onAnswered(900 * millis, 900 * millis);
+    assertThat(calls.get(1).seemsQueued(1_000 * millis)).isFalse();
+  }
+
+  @Test
   void noNeedStarves() {
     world.store().setCapacity(StoreCapacity.queueing(50));
     Client client = clients(1).getFirst();

@@ -121,6 +121,21 @@ final class StoredResultsTest {
   }
 
   @Test
+  void aMoveNeitherFetchesNorStoresThoseThatItHandsOver() {
+    start(1, Duration.ofMinutes(1));
+    watchUntilStored(FLEET);
+    List<String> calls = new ArrayList<>();
+    test.world.store().setLatency(Duration.ofMillis(20));
+    test.world.store().watch(calls::add);
+
+    cause(Event.MOVE);
+    test.operator.awaitSettled(PairedCluster.PATIENCE);
+
+    assertThat(kept("inherited")).isEqualTo(2);
+    assertThat(calls).noneMatch(call -> call.endsWith(".results"));
+  }
+
+  @Test
   void anHeirDoubtsWhatHasExpiredSinceTheyWereStored() {
     start(1, Duration.ofMinutes(1));
     long period = ageMillis() - STEP + 180_000;
