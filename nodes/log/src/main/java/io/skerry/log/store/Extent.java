@@ -18,6 +18,11 @@ sealed class Extent permits MemoryExtent {
 
   private boolean released;
 
+  /** Whether its file is overdue, so that it counts toward that file's and its region's sums. */
+  private boolean overdue;
+
+  private long overdueBytes;
+
   int count;
   long bytes;
 
@@ -49,6 +54,27 @@ sealed class Extent permits MemoryExtent {
     return bytes * (last() - firstLive() + 1) / count;
   }
 
+  /** Returns false if it was overdue already. */
+  boolean makeOverdue() {
+    if (overdue) {
+      return false;
+    }
+    overdue = true;
+    region.overdueExtents += released ? 0 : 1;
+    recount();
+    return true;
+  }
+
+  /** To be called when its live bytes may have changed. */
+  void recount() {
+    if (overdue) {
+      long change = (released ? 0 : liveBytes()) - overdueBytes;
+      overdueBytes += change;
+      region.overdueBytes += change;
+      data.overdueBytes += change;
+    }
+  }
+
   /** Notes that the slots are durable in a file, and lets go of them. */
   void slotsAreIn(StoredFile file, long position) {
     slots = null;
@@ -76,6 +102,8 @@ sealed class Extent permits MemoryExtent {
   /** Lets go of its files. */
   void release() {
     released = true;
+    region.overdueExtents -= overdue ? 1 : 0;
+    recount();
     data.extents.onReleased();
     if (slotFile != null && slotFile != data) {
       slotFile.extents.onReleased();

@@ -27,6 +27,14 @@ final class LiveExtents extends AbstractCollection<Extent> {
     }
   }
 
+  /** Visits only those that were added since the last call. */
+  void makeOverdue() {
+    int place = listed.size() - 1;
+    while (place >= 0 && listed.get(place).makeOverdue()) {
+      place--;
+    }
+  }
+
   @Override
   public int size() {
     return live;

@@ -260,7 +260,8 @@ public final class LogStore {
 
   /** The regions that hold a topic over its budget, worst first. */
   public List<Integer> pinnedBy(int topic) {
-    return trimmer.pinnedBy(topic);
+    TopicLog log = topics.get(topic);
+    return log == null ? List.of() : trimmer.pinnedBy(log);
   }
 
   /** The regions that should flush now, so that they do not come to pin a topic all at once. */

@@ -42,6 +42,7 @@ final class MemoryExtent extends Extent {
     at += size;
     bytes += size;
     count += entries;
+    recount();
     return new Slice(slabs.get(slab), at - size, size);
   }
 

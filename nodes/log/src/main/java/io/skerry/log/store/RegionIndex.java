@@ -28,6 +28,11 @@ public final class RegionIndex {
   private long damaged;
   private long floorAtTurn = -1;
 
+  /** Its live extents that have been {@link Extent#makeOverdue made overdue}, and their bytes. */
+  int overdueExtents;
+
+  long overdueBytes;
+
   RegionIndex(int topic, int region) {
     this.topic = topic;
     this.region = region;
@@ -57,6 +62,7 @@ public final class RegionIndex {
     if (sequence > floor) {
       floor = sequence;
       drop(extent -> extent.last() <= sequence);
+      extents.forEach(Extent::recount);
     }
   }
 
@@ -258,6 +264,7 @@ public final class RegionIndex {
       int kept = (int) (sequence - extent.first);
       extent.bytes = extent.bytes * kept / extent.count;
       extent.count = kept;
+      extent.recount();
     }
   }
 

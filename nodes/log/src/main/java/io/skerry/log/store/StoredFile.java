@@ -67,6 +67,9 @@ final class StoredFile {
   /** For how many ticks the file has been over the budget. */
   int overdueTicks;
 
+  /** The live bytes of its extents that have been {@link Extent#makeOverdue made overdue}. */
+  long overdueBytes;
+
   /** For a segment whose entries are regrouped as they are applied, where they are held. */
   @Nullable RunMemory regroupedIn;
 

@@ -126,6 +126,7 @@ final class TopicIndex implements TopicState.Effects {
             .write(notedSlots.array(), note * Slots.BYTES, Slots.BYTES);
         extent.count++;
         extent.bytes += Slots.length(notedSlots.array(), note);
+        extent.recount();
       }
     }
     notes = 0;

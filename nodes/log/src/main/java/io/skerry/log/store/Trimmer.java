@@ -2,11 +2,10 @@ package io.skerry.log.store;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Metrics;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -112,52 +111,59 @@ final class Trimmer {
   }
 
   /** The topic's regions with overdue entries, those with the most bytes first. */
-  List<Integer> pinnedBy(int topic) {
-    Map<Integer, Long> bytes = new TreeMap<>();
+  List<Integer> pinnedBy(TopicLog log) {
+    countOverdueExtents();
+    return log.unsortedRegions().stream()
+        .filter(region -> region.overdueExtents > 0)
+        .sorted(
+            Comparator.comparingLong((RegionIndex region) -> -region.overdueBytes)
+                .thenComparingInt(RegionIndex::region))
+        .map(RegionIndex::region)
+        .toList();
+  }
+
+  /**
+   * While the object store is away, extents pile up by the million. So each is counted once, and
+   * then keeps its file's and its region's sums up to date.
+   */
+  private void countOverdueExtents() {
     for (StoredFile file : catalog.files()) {
       if (overdue(file) && file.kind != StoredFile.Kind.INDEX) {
-        for (Extent extent : file.extents) {
-          if (extent.region.topic() == topic) {
-            bytes.merge(extent.region.region(), extent.liveBytes(), Long::sum);
-          }
-        }
+        file.extents.makeOverdue();
       }
     }
-    return bytes.entrySet().stream()
-        .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
-        .map(Map.Entry::getKey)
-        .toList();
   }
 
   private void movePinnedEntries() {
     if (moving.size() >= MAX_MOVES || bytesPerMove() <= 0) {
       return;
     }
+    countOverdueExtents();
     Set<StoredFile> sparse = new LinkedHashSet<>();
     long garbage = 0;
     for (StoredFile file : catalog.files()) {
-      if (overdue(file) && file.shared() && !file.extents.isEmpty()) {
-        long live = file.extents.stream().mapToLong(Extent::liveBytes).sum();
-        if (live < file.size / 2) {
-          sparse.add(file);
-          garbage += file.size - live;
-        }
+      if (overdue(file)
+          && file.shared()
+          && !file.extents.isEmpty()
+          && file.overdueBytes < file.size / 2) {
+        sparse.add(file);
+        garbage += file.size - file.overdueBytes;
       }
     }
     if (garbage <= settings.topicBudgetBytes() / 2 && store.room().plenty()) {
       sparse.removeIf(file -> file.overdueTicks < GRACE_TICKS);
     }
-    // What is held in memory leaves its segment with the next image anyway.
-    List<Extent> pinned =
-        sparse.stream()
-            .flatMap(file -> file.extents.stream())
-            .filter(extent -> !(extent instanceof MemoryExtent))
-            .toList();
-    for (Extent extent : pinned) {
-      if (moving.size() < MAX_MOVES
-          && !failed.contains(extent.region)
-          && moving.add(extent.region)) {
-        move(extent, sparse);
+    for (StoredFile file : sparse) {
+      for (Extent extent : List.copyOf(file.extents)) {
+        if (moving.size() >= MAX_MOVES) {
+          return;
+        }
+        // What is held in memory leaves its segment with the next image anyway.
+        if (!(extent instanceof MemoryExtent)
+            && !failed.contains(extent.region)
+            && moving.add(extent.region)) {
+          move(extent, sparse);
+        }
       }
     }
   }
