@@ -78,11 +78,10 @@ public final class JvmOptions {
 
   /**
    * Every storage node compiles the same code for itself, which in its first minutes costs more
-   * than running it. These spare it second copies of large methods, and of loops that soon end.
+   * than running it. These spare it second copies of loops that soon end.
    */
   private static final List<String> LESS_COMPILING =
       List.of(
-          "-XX:InlineSmallCode=1000",
           "-XX:Tier4BackEdgeThreshold=400000",
           "-XX:Tier2BackedgeNotifyFreqLog=20",
           "-XX:Tier3BackedgeNotifyFreqLog=18",
@@ -118,15 +117,18 @@ public final class JvmOptions {
   /**
    * Trained code is compiled before its callees have run, and by the profile of a training's first
    * seconds, when no key is known. The compiler would leave the usual path's small methods out for
-   * good: see journal/trained-code.md.
+   * good: see journal/trained-code.md. Without the last two, a warm-up is four times as long.
    */
   private static final List<String> INLINING_OF_TRAINED_CODE =
-      List.of("-XX:MaxTrivialSize=35", "-XX:InlineFrequencyRatio=0.02");
+      List.of(
+          "-XX:MaxTrivialSize=35",
+          "-XX:InlineFrequencyRatio=0.02",
+          "-XX:FreqInlineSize=70",
+          "-XX:InlineSmallCode=1000");
 
   /**
    * The compiler ignores a profile of fewer calls than this share of its threshold of 5,000, and
-   * {@link #TRAINING} ends a profile after 300. Without {@link #LESS_INLINING}, trusting them makes
-   * a warm-up three to six times as long: see journal/warm-up-and-profiles.md.
+   * {@link #TRAINING} ends a profile after 300: see journal/warm-up-and-profiles.md.
    */
   private static final String TRUST_TRAINED_PROFILES = "-XX:ProfileMaturityPercentage=4";
 
@@ -143,6 +145,7 @@ public final class JvmOptions {
           "-XX:Tier4InvocationThreshold=300",
           "-XX:Tier4MinInvocationThreshold=50",
           "-XX:Tier4CompileThreshold=2000",
+          "-XX:ProfileMaturityPercentage=20",
           "-XX:Tier3LoadFeedback=1000",
           "-XX:Tier4LoadFeedback=1000",
           "-XX:Tier3DelayOn=1000",
@@ -314,7 +317,7 @@ public final class JvmOptions {
       options.addAll(crowded ? LESS_INLINING : INLINING_OF_TRAINED_CODE);
       options.add("-XX:CompileCommand=quiet");
       ALWAYS_INLINED.forEach(method -> options.add("-XX:CompileCommand=inline," + method));
-      options.addAll(crowded ? List.of(TRUST_TRAINED_PROFILES) : List.of());
+      options.add(TRUST_TRAINED_PROFILES);
       if (System.getProperty("os.name").equals("Linux")) {
         options.add("-XX:+UseTransparentHugePages");
         // The C library keeps the compiler's scratch memory unless it is asked to give it back.
