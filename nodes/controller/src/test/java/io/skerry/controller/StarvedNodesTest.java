@@ -82,6 +82,14 @@ class StarvedNodesTest {
   }
 
   @Test
+  void aNodeWhoseRegionsCannotLeaveIsCutOnlyOnce() {
+    cluster.storage.values().forEach(node -> node.declining = true);
+    cluster.storage.get("s1").scanCost = 1.5;
+    cluster.run(60_000);
+    assertThat(cluster.call(new AdminRequest.ListNodes())).asString().containsPattern("gets 3\\d%");
+  }
+
+  @Test
   void anOverloadOfReadsMovesNothingThoughItsQueueFormsAtOneNode() {
     long epochs = cluster.epochs();
     cluster.storage.values().forEach(node -> node.scanCost = 1.2);

@@ -96,7 +96,7 @@ public final class Balancer {
     this.queue = queue;
     ration = queue.ration();
     this.surveys = surveys;
-    stragglers = new Stragglers(around, queue);
+    stragglers = new Stragglers(around);
   }
 
   public void everySecond(Supplier<Placer> placers) {
@@ -110,7 +110,8 @@ public final class Balancer {
       return;
     }
     boolean paused = pausesForWrites(now);
-    stragglers.review(roster.usable(Role.STORAGE), paused);
+    // With a placer of its own, since a share that changes changes the mean.
+    stragglers.review(new Placer(roster, around, regions.all().size()), paused);
     Placer placer = placers.get();
     if (placer.nodes().isEmpty()) {
       return;

@@ -2,8 +2,9 @@ package io.skerry.controller.balance;
 
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Share;
-import io.skerry.controller.placement.MoveQueue;
+import io.skerry.controller.placement.Placer;
 import io.skerry.controller.process.ControllerContext;
+import io.skerry.controller.process.Ticks;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,14 +15,15 @@ import org.slf4j.LoggerFactory;
 final class Stragglers {
   private static final Logger LOG = LoggerFactory.getLogger(Stragglers.class);
 
+  /** A node that has just come up is slow until its code is compiled. */
+  private static final int COLD_TICKS = 30 * Ticks.PER_SECOND;
+
   private final ControllerContext around;
-  private final MoveQueue queue;
   private final Set<Member> cut = new LinkedHashSet<>();
   private final Set<Member> grown = new LinkedHashSet<>();
 
-  Stragglers(ControllerContext around, MoveQueue queue) {
+  Stragglers(ControllerContext around) {
     this.around = around;
-    this.queue = queue;
   }
 
   /**
@@ -29,7 +31,8 @@ final class Stragglers {
    *
    * @param writesAreLate then only a node that waits for a core is cut, as it may be the cause
    */
-  void review(List<Member> nodes, boolean writesAreLate) {
+  void review(Placer placer, boolean writesAreLate) {
+    List<Member> nodes = placer.nodes();
     double[] busy =
         nodes.stream()
             .filter(node -> !node.leads.isEmpty())
@@ -39,7 +42,7 @@ final class Stragglers {
     double usual = busy.length == 0 ? 0 : busy[(busy.length - 1) / 2];
     long now = around.ticks().now();
     for (Member node : nodes) {
-      if (mayCut(node, writesAreLate) && node.share.cutIfLate(usual, now)) {
+      if (mayCut(node, placer, writesAreLate) && node.share.cutIfLate(usual, now)) {
         LOG.warn(
             "storage node {} holds up wide reads, and gets {}% of a node's load",
             node.id(), Math.round(100 * node.share.fraction()));
@@ -50,10 +53,12 @@ final class Stragglers {
     }
   }
 
-  private boolean mayCut(Member node, boolean writesAreLate) {
-    return !around.liveness().lackedCpu(node.id())
+  /** Not again before its load has followed the last cut. */
+  private boolean mayCut(Member node, Placer placer, boolean writesAreLate) {
+    return around.ticks().since(node.presenceChangedAt) > COLD_TICKS
+        && !around.liveness().lackedCpu(node.id())
         && (!writesAreLate || around.liveness().starved(node.id()))
-        && !(node.share.isReduced() && queue.hasAnyFrom(node));
+        && !(node.share.isReduced() && placer.weight(node) > Imbalance.HEAVY * placer.mean());
   }
 
   List<Member> takeCut() {

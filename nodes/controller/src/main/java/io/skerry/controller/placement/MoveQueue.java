@@ -47,10 +47,6 @@ public final class MoveQueue {
     return waiting.isEmpty();
   }
 
-  public boolean hasAnyFrom(Member node) {
-    return waiting.stream().anyMatch(step -> step.from().equals(node));
-  }
-
   /** Forgets the moves that have not begun, but for those that relieve a straggler. */
   public void keepOnlyRelief() {
     waiting.removeIf(step -> !step.from().share.isReduced());
