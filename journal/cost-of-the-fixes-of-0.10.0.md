@@ -39,7 +39,7 @@ Every run wrote 5.00M points/s and exited with 0. No request was refused or fail
 
 - The median of points per CPU-second went from 0.630M to 0.659M. The difference, 0.029M, is smaller than c91b2afe's range, 0.050M, so it does not count as a gain. The third turn was level. Both commits miss the aim of 0.8M.
 - No sender's median p99 moved by more than its range before.
-- Every run of a51bbec9 had a longer p99 pause than every run of c91b2afe. Each figure is the p99 of roughly 900 moves, so few moves decide it. The cause was not looked for.
+- Every run of a51bbec9 had a longer p99 pause than every run of c91b2afe. Each figure is the p99 of roughly 900 moves, so few moves decide it. The pause runs from the claim until the region is open: one commit in the log, and a manifest's load if the old leader has just flushed. The diff of that path adds no call, wait or walk to either, and the store's new window serves only S3. So reading found no cause, and the runs were not repeated.
 - Panels, whole boards and a fleet's boards were faster at p99, by 14, 13 and 21 ms, which is more than their ranges before (12, 7 and 15 ms). A run has only about six boards of a fleet.
 
 ## What this does not measure

@@ -8,6 +8,8 @@ Found by an independent test of 0.9.0 on real processes.
 
 **Cause.** Stack samples show `LogClient.testimony` holding the loop. It walks all regions for each summons, and 600 topics' replicas each repeat theirs (`Witnesses.summon`). The first stall was not sampled.
 
-**Not yet tried.** Index sightings and writers by topic; take over in slices.
+**Partly fixed.** [Six loops were bounded](../control-in-large-faults.md#120000-regions-on-four-nodes). With only the first, a healthy node was called down, the controller was replaced, and writes stopped for 60 s. With five, no healthy node was called down, but a write still waited 26 s. These were single runs, on cores that were shared at a load of about 90.
+
+**What is left.** `Governor.review` looks at all of a node's regions in one turn, and took 28 to 35% of the heirs' loops. The gateway's sweep of open parts took a third of its loop.
 
 **Test.** The script of this name, which is expected to fail.

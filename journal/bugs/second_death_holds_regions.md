@@ -8,4 +8,4 @@ Found by the script of [a large failover](../../testing/known-bugs/scripts/fixed
 
 **State.** Open. The first script now lets the second node live for 8 s. So changed, it showed its bug in both runs on 0.8.0, and held in five on this release. The old timing is the script `second_death_holds_regions`.
 
-**To try.** Count deaths that are under a second apart as one, since a zone's loss looks like that. Try suspects together first, and part them only if their leader dies again.
+**Why it stays.** Suspects are tried within seconds wherever a node can be spared, so only the last node is left. There the controller sees the same as in `QuarantineTest.withNoRestartsAtMostThreeNodesDieAndNeverTheLast`: a second leader dies within a second, during its replay. Counting those deaths as one, or trying the suspects together, would let a harmful region end the last node too. Neither was built. Starting either dead node ends the hold.

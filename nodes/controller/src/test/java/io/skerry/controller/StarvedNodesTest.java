@@ -153,6 +153,13 @@ class StarvedNodesTest {
     assertAllStay(60);
   }
 
+  @Test
+  void norDoGatewaysThatAreTooSlowToEndAWriteHaveRoom() {
+    starved.addAll(cluster.gateways.keySet());
+    waitMillis.putAll(Map.of("g1", 3_000, "g2", 0, "g3", 0));
+    assertAllStay(60);
+  }
+
   private void assertAllStay(int seconds) {
     for (int second = 0; second < seconds; second++) {
       cluster.run(1_000);

@@ -21,11 +21,15 @@ public final class BusyGateways {
   private static final long LATE_MICROS = 250_000;
   private static final int SECONDS_LATE = 3;
 
+  /** A gateway at which no write has ended may be idle, or very slow. */
+  private static final int TROUBLE_TICKS = 5 * Ticks.PER_SECOND;
+
   /** If the others could not take the senders, they are not tried again for so long. */
   private static final int FULL_TICKS = 60 * Ticks.PER_SECOND;
 
   private final ControllerContext around;
   private final Roster roster;
+  private final Map<Member, Long> troubledUntil = new HashMap<>();
   private Map<Member, Integer> secondsLate = Map.of();
   private int secondsFull;
   private long fullUntil;
@@ -39,16 +43,27 @@ public final class BusyGateways {
     long now = around.ticks().now();
     List<Member> gateways = roster.usable(Role.GATEWAY);
     List<Member> serving = gateways.stream().filter(BusyGateways::serves).toList();
-    boolean room = 2 * serving.stream().filter(node -> !isLate(node)).count() >= gateways.size();
+    troubledUntil.values().removeIf(until -> until <= now);
+    for (Member gateway : gateways) {
+      if (isLate(gateway)
+          || (gateway.writeWaitMicros == 0 && around.liveness().starved(gateway.id()))) {
+        troubledUntil.put(gateway, now + TROUBLE_TICKS);
+      } else if (gateway.writeWaitMicros > 0) {
+        troubledUntil.remove(gateway);
+      }
+    }
+    long prompt = serving.stream().filter(node -> !troubledUntil.containsKey(node)).count();
+    boolean room = 2 * prompt >= gateways.size();
     secondsFull = room ? 0 : secondsFull + 1;
     boolean needed = 2 * serving.size() < gateways.size() || secondsFull >= SECONDS_LATE;
     Map<Member, Integer> before = secondsLate;
     secondsLate = new HashMap<>();
     for (Member gateway : gateways) {
-      // It may be so slow that no write ends in some seconds.
-      boolean prompt = gateway.writeWaitMicros > 0 && !isLate(gateway);
       boolean starving = isLate(gateway) && around.liveness().starved(gateway.id());
-      int seconds = prompt ? 0 : before.getOrDefault(gateway, 0) + (starving && room ? 1 : 0);
+      int seconds =
+          troubledUntil.containsKey(gateway)
+              ? before.getOrDefault(gateway, 0) + (starving && room ? 1 : 0)
+              : 0;
       secondsLate.put(gateway, seconds);
       if (seconds >= SECONDS_LATE && starving && room && now >= fullUntil) {
         setAside(gateway, now);
