@@ -144,7 +144,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [A restored cluster stored a resent OTLP request twice](restored_cluster_doubles_resent_otlp.md)
 - [A longer period made the cluster forget restored rollups](restored_rollups_forgotten_by_longer_period.md)
 - [A restored void took a later correction](restored_void_takes_later_correction.md)
-- [A restored void took a correction that was written beside the restore](restored_void_takes_racing_correction.md)
+- [A restored void takes a correction that is written beside the restore](restored_void_takes_racing_correction.md)
 - [Gateways that had left kept a cut-off controller in place](retired_gateways_block_takeover.md)
 - [Nodes that had left long ago delayed a failover](retired_gateways_delay_failover.md)
 - [A standby whose link returned deposed a healthy controller](returning_standby_deposes_controller.md)

@@ -102,27 +102,6 @@ class MatchRestoreTest {
     assertThat(value("p_v", 120)).isEqualTo(2);
   }
 
-  /** The later void lies so near an unlabelled point that its sample would pass for a twin. */
-  @Test
-  void aVoidIsSentOnlyWhereNothingShowsThatCouldBeCorrected() throws Exception {
-    importVoid(60);
-    importVoid(600);
-    write(line("p,replica=a v=2", 60) + line("p,replica=a v=2", 120));
-    write(line("p,replica=a v=3", 600) + line("p v=4", 601));
-    backUp();
-    delete("p_v", 0, END);
-    var corrected = new AtomicBoolean();
-    restoreBeside(
-        "p_v",
-        () -> {
-          if (!corrected.getAndSet(true)) {
-            write(line("p v=77", 60));
-          }
-        });
-    assertThat(value("p_v", 60)).isEqualTo(77);
-    assertThat(value("p_v", 600)).isEqualTo(3);
-  }
-
   @Test
   void whatIsErasedWhileItsBatchIsUnderWayStaysAway() throws Exception {
     backUp();

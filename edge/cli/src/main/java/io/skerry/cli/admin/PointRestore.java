@@ -107,7 +107,7 @@ final class PointRestore implements Closeable {
               () ->
                   new Batches(
                       writer,
-                      new RestoredVoids(shown),
+                      new RestoredVoids(shown, ReplicaFilters.of(receiver).label()),
                       range,
                       new CutScrapes(
                           range,
@@ -171,8 +171,7 @@ final class PointRestore implements Closeable {
 
     @Override
     public void add(SeriesKey key, Points part) throws IOException {
-      addLine(
-          key, RollupTexts.ofStored(key, voids.setAside(key, cuts.of(key, range.of(key, part)))));
+      addLine(key, RollupTexts.ofStored(key, voids.of(key, cuts.of(key, range.of(key, part)))));
     }
 
     @Override
@@ -186,25 +185,14 @@ final class PointRestore implements Closeable {
       SeriesKey own = StoredKey.of(key, Slice.EMPTY).asSeries().spelled(key.spelling());
       batch.add(new HeededDeletes.Part(own, points));
       if (batch.bytes() >= BATCH_BYTES) {
-        send();
+        finish();
       }
-    }
-
-    private void send() throws IOException {
-      writer.add(batch);
-      batch = writer.newBatch();
     }
 
     @Override
     public void finish() throws IOException {
-      send();
-      if (!voids.isEmpty()) {
-        writer.confirm();
-        for (HeededDeletes.Part part : voids.needed()) {
-          addLine(part.key(), part.points());
-        }
-        send();
-      }
+      writer.add(batch);
+      batch = writer.newBatch();
     }
   }
 }
