@@ -47,5 +47,6 @@ An hour earlier the old build took 29.8 s and failed a rule, but on fuller cores
 | --- | --: | --: | --: |
 | 160 MiB, as the sizing page asks | 441 | 49 | 0.11 |
 | 40 MiB | 873 | 98 | 0.11 |
+| 40 MiB, with 0.9.0 | 1,015 | 504 | 0.09 |
 
-No read or move failed. So with [whole files only into idle room](bugs/whole_files_push_out_read_pages.md), a quarter of the cache doubles the fetches, and does not thrash. The files here are smaller than the day's, and its 75 minutes were not run again.
+No read or move failed. So with [whole files only into idle room](bugs/whole_files_push_out_read_pages.md), a quarter of the cache doubles the fetches, and they are a fifth of the bytes that 0.9.0 took. `RecentFiles` now has the one rule for which files are worth fetching unasked. The files here are smaller than the day's, and its 75 minutes were not run again.
