@@ -10,7 +10,7 @@ On a store that answered 429, prefetches won as often as the manifests that rule
 Every attempt of `S3Calls` takes a turn in the process's `CallWindow`, which has no clock or threads, and runs in the simulator. Backups and restores use the same client. A directory as the store has no window.
 
 - **Order.** A job's `StoreNeed` follows from its pool unless it names another: control, manifests, tables, waiting reads, uploads, spare work. Every eighth turn goes to the oldest waiter. A call more urgent than all that run need not wait.
-- **Size.** It is 16 when idle, and doubles each round trip while it is in use, up to 256. A 429 halves it, [but for a few that repeat](bugs/throttled_prefix_slows_failover.md). A delay over the tolerable one cuts it in proportion, down to one. For 5 s after that it grows by one a round trip, no read is hedged, and spare work gets a quarter of it.
+- **Size.** It is 16 when idle, and doubles each round trip while it is in use, up to 256. A 429 halves it, [but for a few that repeat](bugs/throttled_prefix_slows_failover.md). A delay over the tolerable one cuts it in proportion, down to one. For 5 s after that it grows by one a round trip, no read is hedged, nor is one that waits in a moving queue, and spare work gets a quarter of it.
 - **Distance.** The tolerable delay is 1.5 times that of a call that runs alone, but from 1 to 5 s.
 - **Hung calls.** One that a later, quick call has overtaken takes no place and shrinks nothing. A full window still lets a call go each second, or after a third of the latest delay, to find that out.
 - **Time-outs.** A `Transfer` is aborted after 15 s in which less than 8 KiB moved. Java cannot see what a socket still buffers, so an upload gets 15 s more for each MiB sent, up to four. A waiter gives up when the store has answered nobody for its call's limit, or after two minutes.

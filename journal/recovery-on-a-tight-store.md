@@ -32,9 +32,6 @@ It checked 3,575 acknowledged and 887 refused writes of the probe, 2,920 of its 
 
 Those fixes were shown on one machine, on a store with a bounded rate. The run itself has not been repeated.
 
-## Still open
+## Afterwards
 
-- The rollback guard still lists every manifest of a topic, and a start still makes about 25 calls in a row before it greets a controller.
-- A purge after splits is [quadratic](bugs/purge_after_splits_floods_store.md).
-- By reading, each move lists its region's whole history, and gateways keep fetching the record of every past gateway.
-- The sizing page has no rule for the store's calls and bytes a second.
+[The store's calls were counted and cut](calls-to-the-store.md), and the sizing page has a rule for its calls and bytes a second.

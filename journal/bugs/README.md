@@ -121,7 +121,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [The peak recipe was refused for 50,000 meters](peak_recipe_refused_for_a_fleet.md)
 - [Open: Prometheus' names merge across requests](prometheus_names_merge_across_requests.md)
 - [Prometheus 2 found no escaped metric by a regular expression](prometheus2_regex_misses_escaped_names.md)
-- [Open: a purge after splits floods the store](purge_after_splits_floods_store.md)
+- [A purge after splits flooded the store](purge_after_splits_floods_store.md)
 - [Putting the latest disks back after an unseen rollback lost a flush](put_back_disks_name_removed_manifest.md)
 - [Rare polls lost their warning in exports and rollups](rare_polls_lose_warning_in_rollups.md)
 - [Rare polls counted twice, unwarned, in a long export and in remote read](rare_polls_unwarned_in_long_export.md)
@@ -161,7 +161,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [Writes break slow exports (open)](slow_exports_broken_by_writes.md)
 - [A slow link failed every backup](slow_link_fails_every_backup.md)
 - [A slow listing kept a topic without a leader](slow_listing_keeps_topic_leaderless.md)
-- [Open: slow uploads keep a hot region from splitting](slow_uploads_keep_hot_region_unsplit.md)
+- [Slow uploads kept a hot region from splitting](slow_uploads_keep_hot_region_unsplit.md)
 - [Further spellings of an imported series passed the limit on new series](spellings_of_imports_pass_limit.md)
 - [A split behind a backlog of uploads failed reads](split_behind_uploads_fails_reads.md)
 - [A start without the store made purges wait 15 minutes](start_without_store_delays_purge.md)
@@ -182,7 +182,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [An upgraded cluster stored command lines in clear](upgraded_cluster_stores_command_lines.md)
 - [An upgraded pair's daily polls counted twice, unwarned](upgraded_pair_counts_daily_polls_twice.md)
 - [One void of 0.8.0 failed every rate](upgraded_pair_fails_rate.md)
-- [A store of over 5 s a call stalls a failover](very_slow_store_stalls_failover.md)
+- [A store of over 5 s a call stalled a failover](very_slow_store_stalls_failover.md)
 - [vmalert refused the manual's queries](vmalert_refuses_manuals_queries.md)
 - [One token's waiting exports shut out all others](waiting_exports_shut_out_other_tokens.md)
 - [Files that were fetched whole pushed out the pages that panels read](whole_files_push_out_read_pages.md)
