@@ -35,8 +35,22 @@ A file of runs now takes over a spare of either kind, and is cut to its size. Sp
 | --- | --- |
 | Free in smaller steps | They were 2 MiB already |
 | Advise against `discard` | The default must be right |
-| A tick of 24 ms | About 6 ms off every wait, for more CPU |
 
 In `RegroupTest`, a log at its budget freed 1.9 times what it journalled, and now frees 0.13 times, mostly index files. That first figure is with files of runs reusable but no room past the budget.
 
 On real files, a twentieth of the day ran with two topics of 64 MiB, once for each build. In seconds 120 to 240 a log node freed 209 MiB before and 5 after, and its folder's peak grew from 134 to 146 MiB.
+
+## The result
+
+e55d4a71a, which has other changes too, ran the same day three times on another machine of that kind. Its host was busier, so only the disk's figures compare well with those above. No answer was wrong.
+
+| Tick | Cores that the host took | Discarded, MB/s | p99 in ms: half of a cut; all of it | Telegraf; Prometheus; vmagent; head-ends | M points per CPU-second |
+| --- | --: | --: | --- | --- | --: |
+| Before: 30 ms, the two runs with nothing in memory | 0.0 | 119 | 37 and 39; 47 | 60 to 62; 68; 70; 70 | 0.67, 0.72 |
+| 30 ms | 0.5 | 6 | 25; 44 | 54; 67; 70; 64 | 0.60 |
+| 30 ms | 2.2 | 6 | 29; 49 | 59; 74; 73; 76 | 0.66 |
+| 24 ms, by `--coalesce 8ms` | 0.4 | 7 | 23; 35 | 44; 54; 54; 52 | 0.67 |
+
+The discards are gone, and so is most of the stall that a whole cut shared. **The senders' p99 is not shown to be better, and the aim of 50 ms is missed.** In these runs the slowest cuts waited for their last parts, as when one node pauses or loses its core.
+
+With a tick of 30 ms even a log in memory gave 52 to 55, since a write waits up to a tick and then 11 ms for its cut. So the aim needs a shorter tick as well. The default stays: one run cannot show what that costs in CPU.
