@@ -477,7 +477,7 @@ public final class GatewayNode implements Node {
         && receipts.recipient()
             == WriteMessage.recipientId(current.identity.slot(), current.identity.generation())) {
       commits.witness(receipts.points());
-      current.retransmitter.acknowledge(from, receipts.parts());
+      current.retransmitter.onReceipts(from, receipts);
       retryWaiting();
     }
   }

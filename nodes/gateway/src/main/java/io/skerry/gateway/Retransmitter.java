@@ -12,6 +12,7 @@ import io.skerry.control.RegionTree;
 import io.skerry.control.timing.Phases;
 import io.skerry.control.timing.WaitMeter;
 import io.skerry.logclient.ReceiptRecords;
+import io.skerry.logclient.Receipts;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -170,6 +171,12 @@ final class Retransmitter {
     frames.add(leader, part, newestCuts[region]);
     newestCuts[region] = cut.number;
     newestParts[region] = part;
+  }
+
+  void onReceipts(Address from, Receipts fromLog) {
+    long nowNanos = loop.nowNanos();
+    fromLog.points().forEach(point -> inquiries.onReceipt(point.topic(), nowNanos));
+    acknowledge(from, fromLog.parts());
   }
 
   /** Takes {@link ReceiptRecords}, from the log or from a storage node. */
@@ -466,7 +473,7 @@ final class Retransmitter {
       delay.resends++;
       if (leaderOf(region).hasReplied) {
         delay.resentNanos = nowNanos;
-        inquire(region, cut);
+        inquire(region, cut, nowNanos);
       } else {
         resendSoon(region);
       }
@@ -474,10 +481,10 @@ final class Retransmitter {
   }
 
   /** The answer for the newest part stands for all those between. */
-  private void inquire(int region, Cut oldest) {
-    inquiries.add(leaderOf(region), region, oldest.number);
+  private void inquire(int region, Cut oldest, long nowNanos) {
+    inquiries.add(leaderOf(region), region, oldest.number, nowNanos);
     if (newestCuts[region] > oldest.number) {
-      inquiries.add(leaderOf(region), region, newestCuts[region]);
+      inquiries.add(leaderOf(region), region, newestCuts[region], nowNanos);
     }
   }
 

@@ -103,9 +103,11 @@ public sealed interface WriteMessage {
    * logged as if they had been sent again, and gives the others {@link Wait} or a redirection.
    *
    * @param parts packed as in a {@link io.skerry.logclient.Receipts}
+   * @param getsReceipts whether the log's receipts for their topics have lately reached the gateway
    */
   @Tag(5)
-  record Inquiry(int slot, long generation, Slice parts) implements WriteMessage {}
+  record Inquiry(int slot, long generation, Slice parts, boolean getsReceipts)
+      implements WriteMessage {}
 
   /** News about one region. It never says that a part is absent: an earlier copy may be stored. */
   sealed interface Notice {

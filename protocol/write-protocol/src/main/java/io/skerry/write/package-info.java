@@ -15,7 +15,8 @@
  *
  * <p>A part is acknowledged by a {@link io.skerry.logclient.Receipts receipt} straight from the
  * log. The storage node acknowledges it instead if its entry went outside a batch, if either is
- * short of room, or if the gateway has lately had to repeat a part.
+ * short of room, or if the gateway has asked about it. It does so for all parts if the gateway gets
+ * no receipts, and has lately asked about one that was committed.
  *
  * <p>Sending again always means <b>all</b> of the region's unanswered parts, oldest first. A
  * gateway does so at once when it learns of a higher epoch (even at the same address), {@link

@@ -58,6 +58,11 @@ public final class Gateways {
     private boolean distrustsReceipts;
     private long distrustedNanos;
 
+    /** The newest cut that it has asked about while it got no receipts, and when; 0 if none. */
+    private long askedCut;
+
+    private long askedNanos;
+
     private Session(int slot, long generation, Address address) {
       this.slot = slot;
       this.generation = generation;
@@ -82,10 +87,16 @@ public final class Gateways {
       return distrustsReceipts ? null : recipient;
     }
 
-    void distrustReceipts() {
-      distrustsReceipts = true;
+    /**
+     * Answering in the log's place costs a node half as much again, and would keep a slow log slow.
+     * So it does that for new parts only if a committed one shows that a receipt was lost.
+     */
+    void missesReceipt(long cut, boolean committed) {
+      askedCut = Math.max(askedCut, cut);
+      distrustsReceipts |= committed;
       anyDistrusts = true;
-      distrustedNanos = heardNanos;
+      askedNanos = heardNanos;
+      distrustedNanos = committed ? heardNanos : distrustedNanos;
     }
 
     /** Renews the gateway's credit before it has used much of it. */
@@ -152,7 +163,7 @@ public final class Gateways {
   private int active;
   private int periods;
 
-  /** False only if no session distrusts receipts. */
+  /** False only if no session misses receipts. */
   private boolean anyDistrusts;
 
   public Gateways(
@@ -191,7 +202,7 @@ public final class Gateways {
     Session session = receiptSent && !anyDistrusts ? null : bySlot.get(part.slot());
     if (session != null
         && session.generation == part.generation()
-        && (!receiptSent || session.distrustsReceipts)) {
+        && (!receiptSent || session.distrustsReceipts || part.cut() <= session.askedCut)) {
       session.acknowledge(region, part.cut());
     }
   }
@@ -246,7 +257,8 @@ public final class Gateways {
     periods = 0;
     anyDistrusts = false;
     for (Session session : bySlot.values()) {
-      anyDistrusts |= session.distrustsReceipts;
+      session.askedCut = now - session.askedNanos < DISTRUST_NANOS ? session.askedCut : 0;
+      anyDistrusts |= session.distrustsReceipts || session.askedCut > 0;
       if (now - session.heardNanos < ACTIVE_NANOS) {
         active++;
         periods = Math.max(periods, session.periods);

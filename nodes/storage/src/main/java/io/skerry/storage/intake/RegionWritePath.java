@@ -294,12 +294,15 @@ public final class RegionWritePath {
   }
 
   /** Answers a gateway that has had no word of a part. */
-  public void inquire(Gateways.Session from, long cut) {
+  public void inquire(Gateways.Session from, long cut, boolean getsReceipts) {
     int stream = from.slot() * LONGS_PER_SLOT;
     if (!isChecked(stream, from) && !check(stream, from)) {
       from.tell(new WriteMessage.Superseded(region));
     } else if (cut <= streams[stream + LOGGED_CUT]) {
       onRepeat(from, cut, streams[stream + COMMITTED_CUT]);
+      if (!getsReceipts) {
+        from.missesReceipt(cut, cut <= streams[stream + COMMITTED_CUT]);
+      }
     } else {
       from.tell(new WriteMessage.Wait(region));
     }
@@ -344,9 +347,7 @@ public final class RegionWritePath {
     return vouched == null && !data.awaitsParent() && !data.table().isLacking();
   }
 
-  /** The log's receipts may not be reaching the gateway, so this node answers for a while. */
   private void onRepeat(Gateways.Session from, long cut, long committedCut) {
-    from.distrustReceipts();
     if (cut <= committedCut) {
       from.acknowledge(region, cut);
     } else {

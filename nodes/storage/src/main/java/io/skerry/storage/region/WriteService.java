@@ -1,7 +1,6 @@
 package io.skerry.storage.region;
 
 import io.skerry.base.bytes.MalformedException;
-import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
@@ -92,7 +91,7 @@ public final class WriteService {
     } else if (message instanceof WriteMessage.Numbered(var frame) && validSlot(frame.slot())) {
       takeApart(from, frame);
     } else if (message instanceof WriteMessage.Inquiry inquiry && validSlot(inquiry.slot())) {
-      answer(heardFrom(from, inquiry.slot(), inquiry.generation()), inquiry.parts());
+      answer(heardFrom(from, inquiry.slot(), inquiry.generation()), inquiry);
     } else if (message instanceof WriteMessage.Probe probe && validSlot(probe.slot())) {
       Gateways.Session session = heardFrom(from, probe.slot(), probe.generation());
       session.oweReply();
@@ -106,16 +105,16 @@ public final class WriteService {
     }
   }
 
-  private void answer(Gateways.Session gateway, Slice askedAbout) {
+  private void answer(Gateways.Session gateway, WriteMessage.Inquiry inquiry) {
     gateway.oweReply();
     ReceiptRecords parts = new ReceiptRecords();
     try {
-      for (parts.reset(askedAbout); parts.next(); ) {
+      for (parts.reset(inquiry.parts()); parts.next(); ) {
         RegionWritePath intake = intakeOf(parts.region());
         if (intake == null) {
           gateway.tell(regions.redirection(parts.region(), gateway));
         } else {
-          intake.inquire(gateway, parts.cut());
+          intake.inquire(gateway, parts.cut(), inquiry.getsReceipts());
         }
       }
     } catch (MalformedException e) {
