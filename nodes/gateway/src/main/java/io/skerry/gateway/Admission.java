@@ -56,9 +56,6 @@ final class Admission {
   private final BackFillPace smallBackFill = new BackFillPace();
   private final BackFillPace largeBackFill = new BackFillPace();
 
-  private static final long PACED_BYTES = Long.getLong("skerry.paced", 0);
-  private final BackFillWindow largeLive = new BackFillWindow(PACED_BYTES);
-
   /** In order of arrival. */
   private final List<Write> waiting = new ArrayList<>();
 
@@ -179,10 +176,7 @@ final class Admission {
   private boolean isLate(Write write, long nowNanos) {
     RegionLimit limit =
         write.heavy && write.blocker != Write.NO_REGION ? limitOf(write.blocker) : null;
-    boolean limited = write.blocker != Write.NO_REGION && limitOf(write.blocker) != null;
-    long deadlineNanos =
-        (limited || write.backFill ? settings.admissionDeadline() : GatewaySettings.PATIENCE)
-            .toNanos();
+    long deadlineNanos = settings.admissionDeadline().toNanos();
     boolean floods = limit != null && limit.isFlooded(nowNanos);
     return nowNanos - write.arrivedNanos >= (floods ? deadlineNanos / 2 : deadlineNanos);
   }
@@ -240,10 +234,6 @@ final class Admission {
     return write.bytes <= settings.smallWriteBytes();
   }
 
-  private boolean isAhead(Write write, long nowNanos) {
-    return PACED_BYTES > 0 && !write.backFill && !largeLive.hasRoom(nowNanos);
-  }
-
   private boolean fits(Write write, long nowNanos) {
     boolean small = isSmall(write);
     write.yields = yields(write, nowNanos);
@@ -251,7 +241,7 @@ final class Admission {
         || (write.yields && !isInWindow(write, nowNanos))) {
       write.blocker = Write.NO_REGION;
       return false;
-    } else if (!small && (rowsInTick >= FULL_TICK_ROWS || isAhead(write, nowNanos))) {
+    } else if (!small && rowsInTick >= FULL_TICK_ROWS) {
       // Neither back-fill nor the writes of a stuck region may keep live ones from being parsed.
       queuedRows += write.backFill || write.blocker != Write.NO_REGION ? 0 : write.rows.count();
       return false;
@@ -391,8 +381,6 @@ final class Admission {
     pacer.backFillShare.count(write.backFill, write.bytes);
     if (write.backFill) {
       write.slots = paceOf(write).take(pacer, write.bytes, nowNanos);
-    } else if (PACED_BYTES > 0 && !isSmall(write)) {
-      write.slots = List.of(largeLive.take(write.bytes, nowNanos));
     }
     rowsInTick += write.rows.count();
     PackedRows packed = write.packed;

@@ -32,9 +32,6 @@ final class Cut {
   final long number;
   final long nanos;
 
-  /** From when its deadlines count: earlier than it was cut, if one of its writes waited long. */
-  final long bornNanos;
-
   /** Whether any of its writes {@link RoutedRows#packsKeys}. */
   final boolean packsKeys;
 
@@ -65,11 +62,6 @@ final class Cut {
     this.number = number;
     this.nanos = nanos;
     this.writes = writes;
-    long born = nanos;
-    for (Write write : writes) {
-      born = Math.min(born, write.arrivedNanos + 4_000_000_000L);
-    }
-    bornNanos = born;
     packsKeys = Arrays.stream(writes).anyMatch(write -> write.rows.packsKeys());
     this.runs = runs;
     this.regions = regions;

@@ -23,9 +23,6 @@ public record GatewaySettings(
     Duration resendAfter,
     Duration doubtAfter) {
 
-  /** A trial: live writes wait this long for their turn, unless their region limits them. */
-  public static final Duration PATIENCE = Duration.ofSeconds(Long.getLong("skerry.patience", 4));
-
   public static GatewaySettings defaults() {
     return new GatewaySettings(
         512 << 20,

@@ -126,14 +126,14 @@ final class Peer {
   /** One that has passed, for as long as the cut's age is unknown. */
   Deadline deadline(Cut cut, long lifetimeNanos, long nowNanos) {
     long leftNanos =
-        wasMetSince(cut.bornNanos) && isUnvouched(cut.bornNanos - UNCUT_NANOS) ? 0 : lifetimeNanos;
-    return clock.noLaterThan(cut.bornNanos + leftNanos - clock.leapSince(cut.bornNanos), nowNanos);
+        wasMetSince(cut.nanos) && isUnvouched(cut.nanos - UNCUT_NANOS) ? 0 : lifetimeNanos;
+    return clock.noLaterThan(cut.nanos + leftNanos - clock.leapSince(cut.nanos), nowNanos);
   }
 
   /** Whether a cut has reached a limit of age, or waited through a suspension of unknown length. */
   boolean hasAged(Cut cut, long ageNanos, long limitNanos) {
-    return ageNanos + cut.nanos - cut.bornNanos + clock.leapSince(cut.bornNanos) >= limitNanos
-        || (wasMetSince(cut.bornNanos) && witnesses.stoodStillSince(cut.bornNanos - UNCUT_NANOS));
+    return ageNanos + clock.leapSince(cut.nanos) >= limitNanos
+        || (wasMetSince(cut.nanos) && witnesses.stoodStillSince(cut.nanos - UNCUT_NANOS));
   }
 
   private boolean isUnvouched(long sinceNanos) {

@@ -2,7 +2,6 @@ package io.skerry.api.write;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.gateway.BackFillShare;
-import io.skerry.gateway.GatewaySettings;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
@@ -16,15 +15,13 @@ final class ParseQueue {
   /** Leaves half of the time for admission to a request that is parsed after its wait. */
   static final long MAX_WAIT_NANOS = 2_000_000_000;
 
-  static final long EXTRA_NANOS = GatewaySettings.PATIENCE.toNanos() - 2 * MAX_WAIT_NANOS;
-
   private static final int BURST = 256;
 
   /** A request, and the size that its body says it has once decompressed. */
   record Entry(
       Parsers.Job job, Slice body, long expectedBytes, long arrivedNanos, boolean backFill) {
     long nanosLeft() {
-      return arrivedNanos + MAX_WAIT_NANOS + (backFill ? 0 : EXTRA_NANOS) - System.nanoTime();
+      return arrivedNanos + MAX_WAIT_NANOS - System.nanoTime();
     }
   }
 

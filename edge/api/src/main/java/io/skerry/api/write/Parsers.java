@@ -42,7 +42,7 @@ final class Parsers {
   }
 
   /** The gateway admits no older request, so parsing it further would only hold up the others. */
-  private static final long LATE_NANOS = 2 * ParseQueue.MAX_WAIT_NANOS + ParseQueue.EXTRA_NANOS;
+  private static final long LATE_NANOS = 2 * ParseQueue.MAX_WAIT_NANOS;
 
   /** Parsing this much takes a few milliseconds, once the parser has been compiled. */
   private static final int QUICK_BYTES = 1 << 20;
@@ -147,7 +147,7 @@ final class Parsers {
     private void parseNext() {
       try {
         Entry entry = queue.take();
-        if (awaitLease.test(entry.arrivedNanos() + ParseQueue.MAX_WAIT_NANOS + ParseQueue.EXTRA_NANOS)) {
+        if (awaitLease.test(entry.arrivedNanos() + ParseQueue.MAX_WAIT_NANOS)) {
           parse(workers.get(), entry, Long.MAX_VALUE);
         } else {
           entry.job().refuse(SettingsLease.NOT_HELD);
