@@ -1,13 +1,15 @@
-# Open: large entries starve their neighbours
+# Large entries starved their neighbours
 
 Found by an independent test of 0.9.0 on real processes.
 
-**Trigger.** Plain.
+**How it showed.** Eight senders posted 28 MB requests of new series for one region, through three gateways. One-line writes to the node's other regions then waited 5 to 19 s. That node received 18 GB and logged 0.45.
 
-**How it showed.** Eight senders post 28 MB requests of new series for one region, through three gateways. One-line writes to the node's other regions then wait 5 to 19 s. Through eight gateways they got 504, while another node's took 0.2 s and half the cores were idle. That node received 18 GB and logged 0.45. Nodes were also called down.
+**Cause.** Acknowledged entries that wait to be applied count as in flight, and nothing charged them to their region. At half the budget the node dropped every region's parts, and gateways sent them again every 20 ms.
 
-**Cause.** Acknowledged entries in `EntryQueue` count as in flight. At half the budget, `mayLog` drops every region's parts (`RegionWritePath` line 248), and gateways resend them whole. `HotRegions.limit` ignores that queue, so the flood is not slowed.
+**Fix.** A region whose waiting entries pass an eighth of the budget is closed until they are applied. Parts of up to a page are logged until the whole budget is in flight. A gateway rests 16 ns for each byte before it sends large parts again.
 
-**Not yet tried.** Charge the queue to its region; let small parts pass.
+**Cost.** That region's own light writers wait meanwhile. No test covers the rest by itself.
 
-**Test.** The script of this name, which is expected to fail.
+**Left.** Each gateway can add one request of any size before it hears. While those are applied the node may have no credit, so neighbours still wait for a second or two.
+
+**Tests.** A case of `OutrunRegionTest`. The script is among the fixed ones.

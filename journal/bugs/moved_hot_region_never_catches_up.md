@@ -1,13 +1,15 @@
-# Open: a hot region that has moved never catches up
+# A hot region that had moved never caught up
 
 Found by an independent test of 0.9.0 on real processes.
 
-**Trigger.** Plain (one move).
+**How it showed.** With `--write-buffer 2GiB`, a region with 30% of the writes moved. Its reads got 503 until the load stopped: 112 s in a longer run. Its senders were not slowed.
 
-**How it showed.** With `--write-buffer 2GiB`, a region with 30% of the writes moves. Its reads get 503 ("does not lead it") until the load stops: 112 s in a longer run. It shows as `active`, and its senders are not slowed. A flood of 3,000-line requests does the same with default buffers and idle cores.
+**Cause.** The target claimed after 6 s, however far behind, and its replay was slower than the writes. What came while a replay awaited the log was not counted. Nor would it have helped: a sender under a 64th of the buffer a second, here 32 MiB, was never heavy.
 
-**Cause.** `Region.endCatchUp` claims after 6 s, however far behind. `Replayer.readPage` reads one page of 1 MiB at a time, slower than writes come. `Backlog.add` omits what arrives while replay awaits the log, so `HotRegions.delaysReads` never fires.
+**Fix.** A target that still has half as much to replay as it has done asks the old leader to flush, and claims after that. `ReplayLags` finds a leader that is written at over half the pace of its replay, as after a failover too. Its heavy senders then wait, whatever their rate.
 
-**Not yet tried.** Slow heavy senders while the backlog does not shrink; pipeline pages.
+**Cost.** Such a move takes a flush longer, and fails after 60 s if the target gets no nearer. Heavy senders get half the replay's pace until it ends.
 
-**Test.** The script of this name, which is expected to fail.
+**Tried.** Slowing alone ended the fault, but one read of the script still waited 17 s. Reading pages ahead was not built.
+
+**Tests.** Two cases of `OutrunRegionTest` fail without the fix. The script is among the fixed ones.

@@ -36,6 +36,7 @@ public final class Gateways {
   private static final int TEXTS_WORTH_REPLY = 64;
 
   private static final long DISTRUST_NANOS = 3_000_000_000L;
+  private static final long PROMPT_NANOS = 100_000_000;
   private static final long ACTIVE_NANOS = 2_000_000_000L;
   private static final long FORGET_NANOS = 600_000_000_000L;
 
@@ -97,6 +98,15 @@ public final class Gateways {
       anyDistrusts = true;
       askedNanos = heardNanos;
       distrustedNanos = committed ? heardNanos : distrustedNanos;
+    }
+
+    /**
+     * The node hears late of commits, so one that it hears of as soon as it asks was made before.
+     */
+    private void onAskedCommitted() {
+      if (context.loop().nowNanos() - askedNanos < PROMPT_NANOS) {
+        missesReceipt(askedCut, true);
+      }
     }
 
     /** Renews the gateway's credit before it has used much of it. */
@@ -204,6 +214,9 @@ public final class Gateways {
         && session.generation == part.generation()
         && (!receiptSent || session.distrustsReceipts || part.cut() <= session.askedCut)) {
       session.acknowledge(region, part.cut());
+      if (receiptSent && !session.distrustsReceipts) {
+        session.onAskedCommitted();
+      }
     }
   }
 

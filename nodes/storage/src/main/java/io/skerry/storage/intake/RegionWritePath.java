@@ -300,6 +300,10 @@ public final class RegionWritePath {
       from.tell(new WriteMessage.Superseded(region));
     } else if (cut <= streams[stream + LOGGED_CUT]) {
       onRepeat(from, cut, streams[stream + COMMITTED_CUT]);
+      if (cut < streams[stream + COMMITTED_CUT]) {
+        // It stands for those between, whose receipts may be lost too.
+        from.acknowledge(region, streams[stream + COMMITTED_CUT]);
+      }
       if (!getsReceipts) {
         from.missesReceipt(cut, cut <= streams[stream + COMMITTED_CUT]);
       }
