@@ -29,6 +29,7 @@ A read also waits 25 s, and not 15, for a leader that is replaying. Such a leade
 The order and the patience were not timed apart. Boards pay for the order.
 
 **That misses 10 s, and is within 1.5 times the limit.** Of the rest, about 1 s is manifests that were asked for twice: 106 to 119 GETs for 80 regions.
+A later build (1c02ac17a), with other changes to the store's client, asked for 86. In one run at 30 calls a second its longest rule took 7.5 s, which meets the aim. A rule that is asked after the kill can wait less than all the calls take.
 At full size, 3,840 regions need 11,500 calls, which is 18 s at that rate. Only fewer calls for each region would meet the aim there, as with one object for a manifest and its table, or else followers.
 
 `tools/bench/store-trouble LAUNCHER many` has 6,000 regions on three nodes, where the cores set the wait. It now met its aims, with 13.4 s for the longest rule and no failure.

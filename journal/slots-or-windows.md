@@ -70,5 +70,7 @@ The deadline's extension stays too. A client that has left ends its read anyway,
 
 ## What stands in the way
 
-A site's rule had a p99 of 240 to 290 ms in these storms, and 100 to 260 in most calm seconds around them. So **the 200 ms is neither shown nor refuted here,** and no storm ran at full size.
+A site's rule had a p99 of 240 to 290 ms in these storms, and 100 to 260 in most calm seconds around them.
+With all changes (1c02ac17a), `0.02 --storm 50 --cold` asked for 1.6 times the panels that were served, for a minute. No write was refused, no rule failed, and a site's rule took 127 ms at most. Panels were calm within 5 s of its end.
+That is one run, with 140 such rules. So **the 200 ms is met only for cheap reads on a slice,** and no storm ran at full size.
 A board of the fleet can still wait 25 s in a storm, since one that is queued is not refused for its age. The first 2 s of a large storm fill the gateway's 1,536 threads, and that limit refuses panels without regard to their sender.
