@@ -1,6 +1,6 @@
 # What the controller added to large faults
 
-8e636a84 ran Tidewire's day with 150 storage nodes on separate machines, through a zone's loss and a loss of all power. These causes come from its controller's log. **The fixes were shown in the model only.**
+8e636a84 ran Tidewire's day with 150 storage nodes on separate machines, through a zone's loss and a loss of all power. These causes come from its controller's log. **But for one more restart, the fixes were shown in the model only.**
 
 ## A zone is cut off for 70 s
 
@@ -27,6 +27,8 @@ Now most nodes count as *starting* while over half were unready within 90 s and 
 The lull is at least half the time for which nodes had kept arriving, up to 15 s.
 
 Keeping the verdicts and only putting off the failovers was not built. Each verdict would still have counted against the node's regions.
+
+With that, 596baccb failed 3.4% over, on a slower store. Five nodes were called deaf, so a start now excuses that for 30 s. That has had no run of its own.
 
 **Left.** A restarted node claims each region in vain once, since a new controller does not know the epochs.
 

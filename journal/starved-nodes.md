@@ -14,7 +14,7 @@ In [the script](../testing/known-bugs/scripts/adapted/starved_node_holds_wide_re
 | 0fc783f3 | 0.04, 0.08 | 2.1, 3.4 | 0.31, 1.4 | 0.22, 0.36 | 0.19, 0.64 | 0 | 37 |
 | 1cb7dcd7 | 0.04, 0.10 | 0.55, 1.3 | 0.21, 0.98 | 0.19, 0.32 | 0.15, 0.51 | 0 | 30 |
 
-The client gave up after 40 s. No region failed over. It was not run on 150 nodes. Without the loops, at a load of 170, no region moved, but a rule took 2.5 s.
+The client gave up after 40 s. No region failed over. That fault was not run on 150 nodes. Without the loops, at a load of 170, no region moved, but a rule took 2.5 s.
 
 Each node now reports how long its wide scans wait, and for what share of the time its query threads have one. A node's *share* of the load is cut once scans have waited over 250 ms in three seconds, while it was 2.5 times as busy as the median. It is cut in that ratio, and ordinary moves follow. It grows by half after each 15 s in which the node is no busier than 1.25 times the median.
 
@@ -27,6 +27,8 @@ Each node now reports how long its wide scans wait, and for what share of the ti
 | **The threads' time decides, and the wait says whether it matters** | Chosen. The ratio also says how far to go |
 
 Two things were wrong at first. The rule that keeps memory even stopped the moves, since three peers would have had a third more each. And a node whose regions could not leave was cut again and again.
+
+A third showed on 150 nodes: after a restart on a slow store, 74 were cut within 20 s. So a scan counts no more once it has needed the store, and nobody is cut while over an eighth of the nodes are late or cut. Only the model shows that fix.
 
 **Left.** No share changes during a failover, a drain or a return, with `--balance off`, or while most machines lack CPU. A node with at most two regions has no wide scans.
 

@@ -512,6 +512,22 @@ class FailoverTest {
   }
 
   @Test
+  void oneOfThemMayBeFarBehindInReading() {
+    var cluster = ModelCluster.running(7, 12, 3, STILL);
+    List<SimHost> nodes = cluster.world.hosts(Role.STORAGE);
+    nodes.forEach(SimHost::kill);
+    cluster.restartControllers();
+    cluster.start = Duration.ofSeconds(60);
+    nodes.forEach(cluster::start);
+    cluster.awaitServed(10_000);
+    cluster.controllers.keySet().forEach(id -> cluster.world.network().cut(id, "s2"));
+    cluster.send(new AdminRequest.Move(cluster.ledBy("s1").getFirst(), "s2"));
+    cluster.run(20_000);
+    assertThat(cluster.stateOf("s2")).isNotEqualTo("down");
+    cluster.await("it to be given up", 20_000, () -> cluster.ledBy("s2").isEmpty());
+  }
+
+  @Test
   void givesUpOnANodeThatCannotHear() {
     var cluster = ModelCluster.running(8, 12, 3, STILL);
     cluster.controllers.keySet().forEach(id -> cluster.world.network().cut(id, "s2"));

@@ -90,6 +90,14 @@ class StarvedNodesTest {
   }
 
   @Test
+  void aTroubleThatManyNodesShareMovesNothing() {
+    long epochs = cluster.epochs();
+    List.of("s1", "s2", "s3").forEach(id -> cluster.storage.get(id).scanCost = 2.5);
+    cluster.run(60_000);
+    assertThat(cluster.epochs()).isEqualTo(epochs);
+  }
+
+  @Test
   void anOverloadOfReadsMovesNothingThoughItsQueueFormsAtOneNode() {
     long epochs = cluster.epochs();
     cluster.storage.values().forEach(node -> node.scanCost = 1.2);

@@ -18,6 +18,9 @@ final class Stragglers {
   /** A node that has just come up is slow until its code is compiled. */
   private static final int COLD_TICKS = 30 * Ticks.PER_SECOND;
 
+  /** If more than one node in so many is late, the cause is not theirs. */
+  private static final int ONE_IN = 8;
+
   private final ControllerContext around;
   private final Set<Member> cut = new LinkedHashSet<>();
   private final Set<Member> grown = new LinkedHashSet<>();
@@ -41,8 +44,11 @@ final class Stragglers {
             .toArray();
     double usual = busy.length == 0 ? 0 : busy[(busy.length - 1) / 2];
     long now = around.ticks().now();
+    long affected =
+        nodes.stream().filter(node -> node.share.isReduced() || node.share.waitsLong()).count();
+    boolean few = affected <= Math.ceilDiv(nodes.size(), ONE_IN);
     for (Member node : nodes) {
-      if (mayCut(node, placer, writesAreLate) && node.share.cutIfLate(usual, now)) {
+      if (few && mayCut(node, placer, writesAreLate) && node.share.cutIfLate(usual, now)) {
         LOG.warn(
             "storage node {} holds up wide reads, and gets {}% of a node's load",
             node.id(), Math.round(100 * node.share.fraction()));

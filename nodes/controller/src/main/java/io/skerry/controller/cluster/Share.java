@@ -47,6 +47,10 @@ public final class Share {
     return busyPermille;
   }
 
+  public boolean waitsLong() {
+    return waitMicros > LONG_WAIT_MICROS;
+  }
+
   void onStatus(NodeStatus.Storage status) {
     busyPermille += RENEWAL * (status.scanPermille() - busyPermille);
     waitMicros = status.scanWaitMicros();
@@ -55,7 +59,7 @@ public final class Share {
   /** Call in each second in which it may be cut, and returns whether it was. */
   public boolean cutIfLate(double usualPermille, long now) {
     boolean busier = usualPermille > 0 && busyPermille > BUSIER * usualPermille;
-    secondsLate = busier ? secondsLate + (waitMicros > LONG_WAIT_MICROS ? 1 : 0) : 0;
+    secondsLate = busier ? secondsLate + (waitsLong() ? 1 : 0) : 0;
     if (secondsLate < SECONDS_LATE) {
       return false;
     }

@@ -46,6 +46,11 @@ public final class Liveness {
   private static final double SILENCE_MEMORY_NANOS = 4e9;
   private static final double STUTTER_SHARE = 2.0 / 3;
 
+  /**
+   * A node that starts on a crowded machine can send heartbeats and yet be far behind in reading.
+   */
+  private static final int STARTING_LENIENCY_TICKS = 30 * Ticks.PER_SECOND;
+
   private static final int ARRIVALS_APART_TICKS = 15 * Ticks.PER_SECOND;
 
   /** The nodes of one role on one machine. They do the same work, so they starve together. */
@@ -280,7 +285,8 @@ public final class Liveness {
 
   /** The least that a node is owed while most are silent or it lacks CPU, and otherwise zero. */
   public long leniencyTicks(String id) {
-    return lenient(pulses.get(id)) ? MASS_SILENCE_FACTOR * timeoutTicks : 0;
+    long owed = lenient(pulses.get(id)) ? MASS_SILENCE_FACTOR * timeoutTicks : 0;
+    return mostAreStarting() ? Math.max(owed, STARTING_LENIENCY_TICKS) : owed;
   }
 
   /** Nodes come out of it one by one, so the last has a whole timeout from its end. */

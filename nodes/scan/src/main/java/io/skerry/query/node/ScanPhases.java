@@ -45,6 +45,8 @@ final class ScanPhases {
     sinceNanos = now;
     if (meter != null) {
       meter.onChange(current, next, now);
+      // Its threads may wait for the store from now on, whatever its phase.
+      meter = next == Phase.STORE ? null : meter;
     }
     current = next;
   }

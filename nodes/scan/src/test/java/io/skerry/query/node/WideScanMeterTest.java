@@ -19,7 +19,7 @@ final class WideScanMeterTest {
 
   @Test
   void countsOnlyTheNodesOwnQueuesAndThreads() {
-    spend(Phase.STORE, 400);
+    spend(Phase.PINNING, 400);
     spend(Phase.LANE, 200);
     spend(Phase.SCANNING, 400);
     scan.end();
@@ -27,6 +27,13 @@ final class WideScanMeterTest {
 
     spend(Phase.SCANNING, 1_000);
     assertThat(meter.take()).as("after its end").isEqualTo(new Reading(0, 0));
+  }
+
+  @Test
+  void aScanThatHasNeededTheStoreCountsNoMore() {
+    spend(Phase.STORE, 100);
+    spend(Phase.SCANNING, 900);
+    assertThat(meter.take()).isEqualTo(new Reading(0, 0));
   }
 
   @Test

@@ -228,7 +228,7 @@ public final class SimCluster {
   private boolean isOutdated(SimHost host) {
     try {
       Incarnation newest = NodeDirectory.newest(world.store(), host.info()).orElseThrow();
-      return host.lastStart().orElseThrow().incarnation().number() < newest.number()
+      return host.lastStart().stream().allMatch(it -> it.incarnation().number() < newest.number())
           && !newest.equals(Objects.requireNonNull(checks.get(host.id())).self());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
