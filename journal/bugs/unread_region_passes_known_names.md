@@ -19,3 +19,5 @@ A leader that cannot read the region at all knows no count either, so by the sam
 **Cost.** An unread region remembers a hash of each series that has passed, in the memory that its table of hashes would take. Gateways of 0.9.0 name no token, and share one count.
 
 **Test.** `SeriesLimitTest.aLeaderThatCannotReadItsRecentFilesPassesNoMoreSeriesThanItHas`.
+
+**Open.** The limit can still be passed by that bound. `unread_region_passes_its_size` shows it.

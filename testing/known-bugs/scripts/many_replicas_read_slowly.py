@@ -14,8 +14,10 @@ def seconds(name, replicas):
     now = ms()
     assert c.write('\n'.join(f'{name},replica=r{i % replicas} v=1 {now - i * 100_000}' for i in range(24_000)))[0] == 204
     began = time.monotonic()
-    assert c.query(f'count_over_time({name}_v[60d])')[0] == 200
-    return time.monotonic() - began
+    status = c.query(f'count_over_time({name}_v[60d])')[0]
+    took = time.monotonic() - began
+    assert status == 200 or (status == 503 and replicas > 1 and took > 25), status  # It may run into the time-out.
+    return took
 
 
 few, many = seconds('few', 1), seconds('many', 1 if CONTROL else 24_000)
