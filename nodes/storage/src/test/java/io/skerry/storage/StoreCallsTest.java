@@ -43,6 +43,21 @@ class StoreCallsTest {
     assertThat(rig.log.state(0).checkpoint().sequence()).isGreaterThan(60);
   }
 
+  @Test
+  void noMergeBeginsWhileAnEmptyPutTakesSeconds() {
+    Rig rig = new Rig(1, 1, Rig.UNSETTLED);
+    int width = Rig.UNSETTLED.lsm().mergeFiles();
+    rig.world.store().delayPuts(key -> key.endsWith(".proof"), Duration.ofSeconds(3));
+    for (int files = 0; files < width; files++) {
+      rig.write(0, 1, 0);
+      rig.flush(0);
+    }
+    rig.runMillis(10_000);
+    assertThat(rig.manifest(0).files()).hasSize(width);
+    rig.runMillis(30_000);
+    assertThat(rig.manifest(0).files()).hasSizeLessThan(width);
+  }
+
   private long count(String kind) {
     return calls.stream().filter(call -> call.startsWith(kind)).count();
   }

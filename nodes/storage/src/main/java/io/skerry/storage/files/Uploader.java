@@ -40,6 +40,11 @@ public final class Uploader {
   private static final int FAILURES_PER_TURN = 8;
   private static final long SLOW_NANOS = 1_000_000_000;
 
+  /** An empty put that takes longer shows a store with nothing to spare, for a while. */
+  private static final long FULL_STORE_NANOS = 2 * SLOW_NANOS;
+
+  private static final long FULL_STORE_MEMORY_NANOS = 30 * SLOW_NANOS;
+
   /** One region's place in the queue. */
   static final class Turn {
     private final Set<LocalFile> running = new LinkedHashSet<>();
@@ -71,6 +76,8 @@ public final class Uploader {
   /** What a put takes apart from its bytes. That much of an upload's time fills no link. */
   private long latencyNanos;
 
+  private long fullUntilNanos;
+
   private int failuresInARow;
   private int lastFailedRegion;
   private boolean severalFailed;
@@ -83,6 +90,7 @@ public final class Uploader {
 
   public Uploader(Services services) {
     this.services = services;
+    fullUntilNanos = services.loop().nowNanos();
   }
 
   /** Sees to it that all of a region's local files get uploaded. */
@@ -108,13 +116,17 @@ public final class Uploader {
     boolean alone = running == 0;
     return () -> {
       long nanos = services.loop().nowNanos() - startNanos;
+      if (nanos > FULL_STORE_NANOS) {
+        fullUntilNanos = services.loop().nowNanos() + FULL_STORE_MEMORY_NANOS;
+      }
       latencyNanos = alone && running == 0 ? nanos : Math.min(latencyNanos, nanos);
     };
   }
 
-  /** Whether files wait for a slot, so that the store's bandwidth should be left to them. */
+  /** Whether files wait for a slot or the store is behind, so that it should be left to them. */
   public boolean lags() {
-    return (running >= slots() || !hasHeap()) && !queue.isEmpty();
+    return ((running >= slots() || !hasHeap()) && !queue.isEmpty())
+        || services.loop().nowNanos() - fullUntilNanos < 0;
   }
 
   /** Whether any leader's file is not yet in the store. */
