@@ -20,7 +20,7 @@ On real processes the changes were measured only together, and with other work o
 
 ## One deadline, and a window for large writes
 
-Both were built behind properties (TRIAL), and removed.
+Both were built behind properties (a8698a23e), and removed.
 
 - **Patience.** A live write waits 15 s for its turn, and not 4, unless its region has a limit. Its part then has that much less time, so the whole stays 26 s.
 - **A window.** Large live writes on their way are bounded by what was answered in the last 200 ms. Senders of small requests have few points in flight, and fall further behind once answers take over 0.5 s. On a starved slice they waited 28 to 36 s, and the others 3 to 5.

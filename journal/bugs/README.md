@@ -43,6 +43,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [The first delete after a takeover held up every change of the settings](first_delete_holds_up_settings.md)
 - [After a whole restart, the first node back got every region](first_node_back_gets_every_region.md)
 - [Open: a panel of the fleet starves](fleet_panel_starves.md)
+- [A flood stored nothing for 20 s](flood_stores_nothing.md)
 - [A follower never got a file that an outage had withheld](follower_never_copies_missed_file.md)
 - [A forced recovery destroyed what a storage node had flushed to its disk](forced_recovery_destroys_flushed_files.md)
 - [A forecast in a settled file failed rules after a failover in an outage](forecast_fails_rules_after_failover_in_outage.md)
@@ -67,7 +68,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [A join listed a series twice](join_lists_series_twice.md)
 - [A restore from a copied store ignored later deletes](keep_deletes_ignored_for_copied_store.md)
 - [A large fleet's known series were refused after a gateway's restart](known_replicas_refused_after_gateway_restart.md)
-- [Open: large entries starve their neighbours](large_entries_starve_neighbours.md)
+- [Large entries starved their neighbours](large_entries_starve_neighbours.md)
 - [A large OTLP batch failed healthy nodes over](large_otlp_batch_fails_over_healthy_node.md)
 - [A large OTLP batch showed in part](large_otlp_batch_shows_in_part.md)
 - [A large `--spill` spilled nothing, and the forecast promised days](large_spill_spills_nothing_unwarned.md)
@@ -93,7 +94,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [`max_revision` swapped two spellings until a flush](max_revision_swaps_spellings_until_flush.md)
 - [A meter that moved back was billed twice](meter_that_moves_back_billed_twice.md)
 - [Minutes and hours landed in 1970](minutes_and_hours_land_in_1970.md)
-- [Open: a hot region that has moved never catches up](moved_hot_region_never_catches_up.md)
+- [A hot region that had moved never caught up](moved_hot_region_never_catches_up.md)
 - [A predicate on a tag with no name deleted only revisions](nameless_predicate_deletes_only_revisions.md)
 - [A bucket's note overrode a later correction](noted_value_overrides_correction.md)
 - [A start without the store made an old copy of the store pass for the node's own](old_copy_learns_of_last_start.md)

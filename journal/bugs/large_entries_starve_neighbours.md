@@ -10,6 +10,6 @@ Found by an independent test of 0.9.0 on real processes.
 
 **Cost.** That region's own light writers wait meanwhile. No test covers the rest by itself.
 
-**Left.** Each gateway can add one request of any size before it hears. While those are applied the node may have no credit, so neighbours still wait for a second or two.
+**Left.** Each gateway can add one request of any size before it hears. While those are applied the node may have no credit, so neighbours still wait. In two runs of the script on crowded cores, the longest waits were 2.4 and 4.9 s. In both, nodes were also called down, which the control did not show. The cause was not traced; a leader numbers a part's keys in one turn.
 
-**Tests.** A case of `OutrunRegionTest`. The script is among the fixed ones.
+**Tests.** A case of `OutrunRegionTest`. It fails if the region is not closed. The script is among the fixed ones.

@@ -12,4 +12,4 @@ Found by an independent test of 0.9.0 on real processes.
 
 **Tried.** Slowing alone ended the fault, but one read of the script still waited 17 s. Reading pages ahead was not built.
 
-**Tests.** Two cases of `OutrunRegionTest` fail without the fix. The script is among the fixed ones.
+**Tests.** Two cases of `OutrunRegionTest` fail without the fix. The script is among the fixed ones: its longest time without a read was 6 s, in one run.
