@@ -1,4 +1,4 @@
-Superseded in part: [compiling rare branches at once had a cost, and the codec has no streams now](cold-code.md).
+Superseded in part: [compiling rare branches at once had a cost, and the codec has no streams now](cold-code.md). [The lower thresholds are gone](warm-up-and-profiles.md).
 
 # A loop that always wakes cold
 

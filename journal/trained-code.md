@@ -1,3 +1,5 @@
+Superseded in part: [the compiler ignored most trained profiles](warm-up-and-profiles.md).
+
 # Code that is compiled from a training
 
 ## The problem
