@@ -8,7 +8,10 @@ The log nodes' loops went from 1.8 cores to 3.2 and then 5.5, and leaders lost t
 **Cause.** Nothing can flush, so each segment past the budget stays, with an extent of each of a node's 4,000 regions. `Trimmer.pinnedBy` walked every such extent of every topic, for each of the node's 20 topics, for each status and each round of requests to flush. That was about two fifths of the busiest loop in a profile that was taken while the backlog drained.
 `movePinnedEntries` summed them all at each tick and after each move, and listed those of every sparse file in order to move two.
 
-**Fix.** An extent is counted once, when its file is first found overdue. It then keeps its file's and its region's sums up to date. Naming a topic's regions costs a look at each file and each region, and a move lists one file's extents. It costs eight bytes an extent.
+**Fix.** An extent is counted once, when its file is first found overdue. It then keeps its file's and its region's sums up to date. Naming a topic's regions costs a look at each region, and a move lists one file's extents. It costs eight bytes an extent.
+
+With that, the same outage refused no write, and the loops took 2.6 cores. But a slow store then let regions flush only one by one, so the others' entries went to thousands of side files. Each move trimmed again, with five looks at every file, and the loops took 4.1 cores.
+A move now only starts the next. That second step has no test of its own.
 
 **Tried in vain.** A test of the CPU time of idle ticks differed only twofold, since with tiny budgets the files outnumber the regions. One of their allocation was swamped by the scrub.
 

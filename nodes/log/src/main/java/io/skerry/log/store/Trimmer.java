@@ -29,6 +29,9 @@ final class Trimmer {
   /** Regions whose move failed in this tick, which must not keep the others waiting. */
   private final Set<RegionIndex> failed = new LinkedHashSet<>();
 
+  /** The overdue files whose entries are to be moved, as of the last trim. */
+  private final Set<StoredFile> sparse = new LinkedHashSet<>();
+
   /** The newest overdue generation. */
   private long horizon;
 
@@ -48,6 +51,7 @@ final class Trimmer {
 
   void makeOverdue(long generation) {
     horizon = Math.max(horizon, generation);
+    countOverdueExtents();
   }
 
   void tick() {
@@ -72,6 +76,8 @@ final class Trimmer {
       store.topics().forEach(log -> advanceHorizon(log.topic()));
       measure();
     }
+    countOverdueExtents();
+    findSparseFiles();
     movePinnedEntries();
   }
 
@@ -110,9 +116,8 @@ final class Trimmer {
     return file.generation <= horizon || file.kind == StoredFile.Kind.SIDE;
   }
 
-  /** The topic's regions with overdue entries, those with the most bytes first. */
+  /** The topic's regions with overdue entries at the last trim, those with the most bytes first. */
   List<Integer> pinnedBy(TopicLog log) {
-    countOverdueExtents();
     return log.unsortedRegions().stream()
         .filter(region -> region.overdueExtents > 0)
         .sorted(
@@ -134,12 +139,8 @@ final class Trimmer {
     }
   }
 
-  private void movePinnedEntries() {
-    if (moving.size() >= MAX_MOVES || bytesPerMove() <= 0) {
-      return;
-    }
-    countOverdueExtents();
-    Set<StoredFile> sparse = new LinkedHashSet<>();
+  private void findSparseFiles() {
+    sparse.clear();
     long garbage = 0;
     for (StoredFile file : catalog.files()) {
       if (overdue(file)
@@ -153,7 +154,14 @@ final class Trimmer {
     if (garbage <= settings.topicBudgetBytes() / 2 && store.room().plenty()) {
       sparse.removeIf(file -> file.overdueTicks < GRACE_TICKS);
     }
-    for (StoredFile file : sparse) {
+  }
+
+  /** Each move leaves a side file, so it must not cost a look at all files. */
+  private void movePinnedEntries() {
+    if (moving.size() >= MAX_MOVES || bytesPerMove() <= 0) {
+      return;
+    }
+    for (StoredFile file : List.copyOf(sparse)) {
       for (Extent extent : List.copyOf(file.extents)) {
         if (moving.size() >= MAX_MOVES) {
           return;
@@ -162,14 +170,14 @@ final class Trimmer {
         if (!(extent instanceof MemoryExtent)
             && !failed.contains(extent.region)
             && moving.add(extent.region)) {
-          move(extent, sparse);
+          move(extent);
         }
       }
     }
   }
 
   /** Moves the extent's entries, and those that follow in other sparse segments, to one file. */
-  private void move(Extent extent, Set<StoredFile> sparse) {
+  private void move(Extent extent) {
     RegionIndex region = extent.region;
     long from = region.firstUnmoved(extent);
     long until = extent.last();
@@ -205,7 +213,7 @@ final class Trimmer {
   private void finish(RegionIndex region, boolean moved) {
     moving.remove(region);
     if (moved) {
-      trim();
+      movePinnedEntries();
     } else {
       failed.add(region);
     }
