@@ -65,6 +65,13 @@ That restart took 29 and 29 s before, and 15 and 37 s after, which is the machin
 
 None of these ran alone at the full shape.
 
+## A store that merges have filled
+
+In minute 50 at the full shape, puts took seconds before any fault, and a zone's loss then failed wide rules for 135 s. Merges went on, since they gave way only to files that waited for a slot.
+They are now also put off for 30 s after an empty put has taken 2 s, unless a region has very many files or a purge waits. So on a store that is always that slow, merges come late and chores of history wait. Only `StoreCallsTest` has shown this.
+
+Just after that fault, many nodes' windows stood at 20 to 100 calls. We suspect that one slow machine of the store makes its calls look hung, since quick ones overtake them, and such calls shrink nothing. That is open.
+
 ## Not done
 
 - **The backlog after an outage** is still paced only by the store and by `UploadWindow`, not by the cores. It could not be measured on these cores.
