@@ -558,7 +558,7 @@ public final class Run {
     world.runFor(Duration.ofMillis(500));
     clients.stop();
     selective.stop();
-    cluster.restartOutdatedStarts(PATIENCE);
+    cluster.restartStartsThatHadToEnd(PATIENCE);
     cluster.awaitReady(PATIENCE);
     operator.awaitSettled(PATIENCE);
     pair.ifPresent(it -> it.finish(PATIENCE));

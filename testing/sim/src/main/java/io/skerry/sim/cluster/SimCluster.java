@@ -31,6 +31,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The four roles' production code on simulated hosts, with limits so small that all are hit. */
 public final class SimCluster {
@@ -205,34 +207,44 @@ public final class SimCluster {
 
   /** Whether a running node started without the store, and has yet to get it. */
   public boolean awaitsStoreSinceItsStart() {
-    return world.hosts().stream()
-        .anyMatch(
-            host -> host.running() && Objects.requireNonNull(checks.get(host.id())).isUnstored());
+    return world.hosts().stream().anyMatch(host -> host.running() && checkOf(host).isUnstored());
   }
 
   /**
-   * A node that started without the store ends once it finds a later start than its directory knew
-   * of, as a twin's may be. Its supervisor then starts it with the store.
+   * A node that started without the store must end if a later start is on record, as a twin's may
+   * be, or if nobody is left to vouch for it. Its supervisor then starts it with the store. One
+   * that has ended for any other reason stays down.
    */
-  public void restartOutdatedStarts(Duration limit) {
+  public void restartStartsThatHadToEnd(Duration limit) {
     world.await("the starts to be stored", limit, () -> !awaitsStoreSinceItsStart());
     for (SimHost host : world.hosts()) {
-      if (!host.running()
-          && Objects.requireNonNull(checks.get(host.id())).isUnstored()
-          && isOutdated(host)) {
+      if (!host.running() && checkOf(host).isUnstored() && (isOutdated(host) || isStranded(host))) {
         start(host);
       }
     }
   }
 
+  private IdentityCheck checkOf(SimHost host) {
+    return Objects.requireNonNull(checks.get(host.id()));
+  }
+
+  /** Goes by the process, since a fault may have harmed its directory after it began. */
   private boolean isOutdated(SimHost host) {
     try {
       Incarnation newest = NodeDirectory.newest(world.store(), host.info()).orElseThrow();
-      return host.lastStart().stream().allMatch(it -> it.incarnation().number() < newest.number())
-          && !newest.equals(Objects.requireNonNull(checks.get(host.id())).self());
+      return newest.supersedes(checkOf(host).self());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Whether no running controller or log node has a voucher in common with it. */
+  private boolean isStranded(SimHost host) {
+    List<Long> own = checkOf(host).credentials().vouchers();
+    return Stream.of(Role.CONTROLLER, Role.LOG)
+        .flatMap(role -> world.hosts(role).stream())
+        .filter(SimHost::running)
+        .allMatch(hub -> Collections.disjoint(own, checkOf(hub).credentials().vouchers()));
   }
 
   /** Starts a node of a copy of the cluster, which no client uses. */

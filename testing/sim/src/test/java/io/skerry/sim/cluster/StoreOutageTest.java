@@ -309,6 +309,45 @@ final class StoreOutageTest {
     clients.writeEveryRegion(PATIENCE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestartedNodeEndsOnlyIfNobodyIsLeftToVouchForIt(boolean oneIsLeft) {
+    startOutage(0);
+    SimHost g1 = world.host("g1");
+    g1.kill();
+    cluster.start(g1);
+    cluster.awaitReady(PATIENCE);
+    g1.pause();
+    List<SimHost> replaced = new ArrayList<>(world.hosts(Role.CONTROLLER));
+    replaced.addAll(world.hosts(Role.LOG).subList(oneIsLeft ? 1 : 0, 3));
+    replaced.forEach(SimHost::kill);
+    world.store().setErrorChance(0);
+    replaced.forEach(cluster::start);
+    g1.resume();
+
+    world.await("its start's end", ofSeconds(35), () -> !cluster.awaitsStoreSinceItsStart());
+    assertThat(g1.running()).isEqualTo(oneIsLeft);
+    cluster.restartStartsThatHadToEnd(PATIENCE);
+    cluster.awaitReady(PATIENCE);
+    clients.writeEveryRegion(PATIENCE);
+  }
+
+  /** Or the simulator would hide a node that ends though it could have gone on. */
+  @Test
+  void aStartThatEndsWithoutNeedStaysDownThoughItsDirectoryIsLost() {
+    startOutage(0);
+    SimHost g1 = world.host("g1");
+    g1.kill();
+    cluster.start(g1);
+    cluster.awaitReady(PATIENCE);
+    g1.losePower();
+    g1.disk().wipe();
+    world.store().setErrorChance(0);
+
+    cluster.restartStartsThatHadToEnd(PATIENCE);
+    assertThat(g1.running()).isFalse();
+  }
+
   @Test
   void aRestartedNodeWhoseDirectoryFailsEndsWhenTheStoreIsBack() {
     startOutage(0);
