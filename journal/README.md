@@ -246,6 +246,17 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Rolling upgrades: a format level in the object store](format-level.md) (superseded in part)
 - [Old releases: their data opens, and their nodes do not run](old-releases.md)
 - [Level 4 goes, and what it stored](level-4-goes.md)
+- [The compiler left trained methods out, and ignored their profiles](warm-up-and-profiles.md)
+- [Tidewire's day at full size, through its faults](the-day-through-its-faults.md)
+- [Nodes that lack CPU](starved-nodes.md)
+- [Slots for each node, or windows at the gateway](slots-or-windows.md)
+- [The log overwrites its dead files of runs](reused-runs.md)
+- [What an heir fetches first, and a small cache with moves](heirs-reads.md)
+- [Ten answers a second, where one was meant](fewer-answers.md)
+- [What the controller added to large faults](control-in-large-faults.md)
+- [Catching up after a stall](catching-up.md)
+- [The store's calls, against the least](calls-to-the-store.md)
+- [What a quarter of the day costs on three storage nodes](a-quarter-of-the-day.md)
 - [Level 5 goes](level-5-goes.md)
 - [Security: what is proved, and what it costs](security.md)
 - [Starting and stopping a local cluster](local-cluster.md)

@@ -6,6 +6,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 ## Notes since 0.9.0
 
 - [The asset list was refused for 150,000 meters](asset_recipe_refused_for_a_fleet.md)
+- [An audit page's copy kept its old link](audit_copy_keeps_old_link.md)
 - [An unreadable sector at a journal's end stops a topic after a loss of power](bad_sector_at_journals_end_stops_topic.md)
 - [An heir that stopped briefly was not set aside](briefly_stopping_heir_not_set_aside.md)
 - [The log blamed a broken export on its client](broken_export_is_blamed_on_client.md)
@@ -19,7 +20,6 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [A controller without the store kept a slow node](controller_without_store_keeps_slow_node.md)
 - [A gateway that was cut off stayed ready](cut_off_gateway_stays_ready.md)
 - [A controller in a cut zone moved every region into it](cut_zone_takes_every_region.md)
-- [An audit page's copy kept its old link](audit_copy_keeps_old_link.md)
 - [A damaged page of the audit let its deletes run again](damaged_audit_page_lets_delete_run_again.md)
 - [A delete beside rollups left a stale marker](delete_beside_rollups_leaves_stale_marker.md)
 - [A delete during a backup could not be undone from it](delete_during_backup_cannot_be_undone.md)
@@ -63,8 +63,8 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [An import dropped one of two values in a long line](import_drops_second_value_of_long_line.md)
 - [Imported rollups left a cached panel stale](imported_rollups_leave_cache_stale.md)
 - [`info` gave a series another resource's labels](info_gives_other_resources_labels.md)
-- [`info` gave a bare resource another's labels](info_of_bare_resource_is_anothers.md)
 - [`info` with a matcher gave a series another resource's labels](info_matcher_gives_other_resources_labels.md)
+- [`info` gave a bare resource another's labels](info_of_bare_resource_is_anothers.md)
 - [A join listed a series twice](join_lists_series_twice.md)
 - [A restore from a copied store ignored later deletes](keep_deletes_ignored_for_copied_store.md)
 - [A large fleet's known series were refused after a gateway's restart](known_replicas_refused_after_gateway_restart.md)
@@ -76,6 +76,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [Nodes that restarted in an outage ended if no controller ran](late_controller_ends_restarted_nodes.md)
 - [A late copy of `skerry delete`'s second run took newer points](late_copy_of_drawn_id_deletes_again.md)
 - [A late copy of a delete ran again after 65,536 others](late_delete_runs_again_after_many_others.md)
+- [A store outage of three minutes stopped the writes of a full cluster](log_loops_drown_in_outage.md)
 - [Slow exports with long lists ended a storage node](long_expressions_kill_storage_node.md)
 - [A long `extra_filters[]` ended a gateway](long_extra_filter_kills_gateway.md)
 - [A long label stored a series in another db](long_json_label_crosses_dbs.md)
@@ -120,8 +121,8 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [Prometheus counted a partial remote write as wholly failed](partial_remote_write_counts_as_all_failed.md)
 - [The peak recipe missed a gap between two sites](peak_misses_gap_between_sites.md)
 - [The peak recipe was refused for 50,000 meters](peak_recipe_refused_for_a_fleet.md)
-- [Open: Prometheus' names merge across requests](prometheus_names_merge_across_requests.md)
 - [Prometheus 2 found no escaped metric by a regular expression](prometheus2_regex_misses_escaped_names.md)
+- [Open: Prometheus' names merge across requests](prometheus_names_merge_across_requests.md)
 - [A purge after splits flooded the store](purge_after_splits_floods_store.md)
 - [Putting the latest disks back after an unseen rollback lost a flush](put_back_disks_name_removed_manifest.md)
 - [Rare polls lost their warning in exports and rollups](rare_polls_lose_warning_in_rollups.md)
@@ -171,6 +172,7 @@ A note describes the code of its day. The [manual](../../docs/known-issues.md) l
 - [A restore that stopped partway hid an erasure that it had undone](stopped_restore_hides_undone_erasure.md)
 - [Three errors of the store cancelled a search for voids](store_errors_cancel_search_for_voids.md)
 - [A store that refused puts cost a topic a voter](store_that_refuses_puts_costs_a_voter.md)
+- [The simulator left down a node that had to end](stranded_start_fails_simulator.md)
 - [One large request to a stuck region kept writes from its whole node](stuck_otlp_request_blocks_whole_node.md)
 - [An hour had the wrong tariff when the clocks changed](tariff_hour_wrong_when_clocks_change.md)
 - [One throttled prefix slowed a whole node](throttled_prefix_slows_failover.md)
