@@ -1,4 +1,4 @@
-"""Two senders of OTLP batches with new series (28 MB of keys each), beside moves and flushes, end a --small storage node with a 32 MiB buffer. It has no control."""
+"""Two senders of OTLP batches with new series (28 MB of keys each), beside moves and flushes, end a --small storage node with a 32 MiB buffer and a heap of 280 MiB. It has no control."""
 import struct, random
 import threading, time
 from lib import Cluster, bg, ms, until, verdict
@@ -24,7 +24,7 @@ def errors(c):
         if L: print(id, len(L), [l[:260] for l in L[:4]])
 import collections
 seed, secs = 2, 90; rnd = random.Random(seed)
-c = Cluster(n=(3, 2, 1, 2), regions=2, init=['--partition-by', 'job'], opts={'g': '--gateway-buffer 256MiB --heap 900MiB', 's': '--write-buffer 32MiB', 'c': '--auto-split off --balance off'})
+c = Cluster(n=(3, 2, 1, 2), regions=2, init=['--partition-by', 'job'], opts={'g': '--gateway-buffer 256MiB --heap 900MiB', 's': '--write-buffer 32MiB --heap 280MiB', 'c': '--auto-split off --balance off'})
 stop=False; st=collections.Counter(); bad=[]; sent=[]; small={}; T=ms()-3000_000; flying=threading.Event(); last={}
 def check(r):
     ok=r['ok']; v=seen(c,r['job'],r['t'],rnd.choice(['g1','g2'])); st['read' if v is not None else 'readfail']+=1

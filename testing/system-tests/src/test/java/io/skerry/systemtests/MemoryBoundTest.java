@@ -23,6 +23,7 @@ class MemoryBoundTest {
   private static final long MIB = 1 << 20;
   private static final long BUFFER_MIB = Scale.pick(16, 2048);
   private static final long HEAP_MIB = 2 * BUFFER_MIB + Scale.pick(192, 1024);
+  private static final long TABLES_MIB = BUFFER_MIB * 3 / 4;
   private static final long OUTSIDE_HEAP_MIB = 768;
   private static final String CLUSTER =
       Scale.pick("--small --regions 8", "--regions 80")
@@ -39,7 +40,7 @@ class MemoryBoundTest {
   @Test
   void withTheStoreDown() throws Exception {
     try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER + " --partition-by site")) {
-      NodeProcess storage = cluster.nodes("storage").getFirst();
+      NodeProcess storage = storageOnTightHeap(cluster);
       // Even over all regions, or one region would reach its own limit of 40% while the others are
       // spilled.
       Bench bench =
@@ -76,7 +77,7 @@ class MemoryBoundTest {
   @Test
   void withAFloodOfNewSeries() throws Exception {
     try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER + " --partition-by grid,zone")) {
-      NodeProcess storage = cluster.nodes("storage").getFirst();
+      NodeProcess storage = storageOnTightHeap(cluster);
       String series = Scale.pick("600k", "100M");
       Bench bench =
           cluster.bench(
@@ -87,6 +88,18 @@ class MemoryBoundTest {
           .isGreaterThan(regions(storage.scrape(), "leading"));
       assertBoundedAndIntact("new series", bench, report);
     }
+  }
+
+  /** A small heap has room for the largest request, in which an overrun budget would go unseen. */
+  private static NodeProcess storageOnTightHeap(LocalCluster cluster) throws Exception {
+    NodeProcess storage = cluster.nodes("storage").getFirst();
+    if (!Scale.full()) {
+      storage.terminate();
+      storage.start("--heap", HEAP_MIB + TABLES_MIB + "MiB");
+      cluster.awaitHealthy();
+      Await.until("it leads its regions again", () -> regions(storage.scrape(), "leading") == 8);
+    }
+    return storage;
   }
 
   private static double regions(Scrape scrape, String state) {
