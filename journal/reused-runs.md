@@ -54,3 +54,5 @@ e55d4a71a, which has other changes too, ran the same day three times on another 
 The discards are gone, and so is most of the stall that a whole cut shared. **The senders' p99 is not shown to be better, and the aim of 50 ms is missed.** In these runs the slowest cuts waited for their last parts, as when one node pauses or loses its core.
 
 With a tick of 30 ms even a log in memory gave 52 to 55, since a write waits up to a tick and then 11 ms for its cut. So the aim needs a shorter tick as well. The default stays: one run cannot show what that costs in CPU.
+
+An independent check ran two clusters with a topic budget of 3 MiB, in which log nodes lost power 8 times while dead files were being reused. The recorded history of 2.5M acknowledged points broke no rule.

@@ -28,3 +28,5 @@ Each side writes before it reads, so one sees the other. No log entry changes, a
 
 **Tests.** `MatchRestoreTest.whatIsErasedWhileItsBatchIsUnderWayStaysAway` and `ErasureTest.aDeleteCoversTheWriteOfARestoreThatWasLetInBeforeIt`.
 On real processes, 25 deletes ran beside a restore of 1.5M points in four regions. Their series were gone, and the other 1,475 whole.
+
+An independent check made 25 deletes beside a restore of 600,000 points. No deleted series came back, and the others were whole. With mixed releases the restore exited with 1 and named the deletes.

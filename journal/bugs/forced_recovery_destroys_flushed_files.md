@@ -21,3 +21,5 @@ Found by an independent test of the runbook.
 **Tests.** `LastManifestsTest`. The script now follows the runbook's new first step, and wants all 61 writes where it wanted 50.
 
 An independent check found the adapted script stricter. It sent SIGTERM 14 times in outages of the log of 3 to 7 s, beside deletes, splits and backups, and 7 times of those with 0.9.0 as the heir. No point was lost, no purge left any, and a forced recovery from empty disks kept all. It found [a missing line](stop_hides_that_writes_are_saved.md). By the code, that line also passes over a region whose split is past its seal, which was not run.
+
+An independent check found `ShuffledWritesTest` as strict as before. Its upgrade now starts on 0.9.0, which refuses a replica label without `--replica-interval`.

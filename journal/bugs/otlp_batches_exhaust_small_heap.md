@@ -25,6 +25,9 @@ A request is admitted whatever the buffer, but the heap of `--small` followed th
 
 **Not chosen.** A 413 for what passes the buffer. Stock senders drop such a batch, and it would depend on which node leads the region.
 
-**Cost.** Other frames wait while such a part is numbered. With `--small` and a buffer under 256 MiB the heap may grow by up to 384 MiB more, so scripts that look for a lack of heap there need a larger leak to show it. Until the finalize only that room helps.
+**Cost.** Other frames wait while such a part is numbered. With `--small` and a buffer under 256 MiB the heap may grow by up to 384 MiB more, so tests that look for a lack of heap there set `--heap`. Until the finalize only that room helps.
 
 **Test.** `PackedPartTest`, whose part now also comes unpacked, and `StorageOptionsTest.aSmallHeapHasRoomForTheLargestRequestAndItsCachesLeaveThat`.
+
+An independent check found that the larger heap had eased two tests: this bug's script, and `MemoryBoundTest`. They have their old heaps again, 280 and 236 MiB, and pass. `SoakTest` compares live heaps with each other, so it is as strict as before.
+It also sent 146 requests of 9,000 or 20,000 new series beside moves, flushes, pauses and kills, 79 of them with mixed releases. Each was whole.
