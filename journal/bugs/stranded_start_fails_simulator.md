@@ -16,3 +16,5 @@ The manual now names this exit.
 
 **An independent check of 7520493d6**, which took a lost `last-start` for an outdated one, found it weaker: a node that ended without need was restarted if a fault had harmed its directory.
 The simulator now compares the store's newest start with the process's own. `aStartThatEndsWithoutNeedStaysDownThoughItsDirectoryIsLost` fails with the former rule.
+
+**Seeds.** Of seeds 0 to 2999 before the change, only 1561 failed, in the same way, with a storage node. It passes now, as do seeds 3000 to 7499.
