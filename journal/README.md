@@ -246,6 +246,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Rolling upgrades: a format level in the object store](format-level.md) (superseded in part)
 - [Old releases: their data opens, and their nodes do not run](old-releases.md)
 - [Level 4 goes, and what it stored](level-4-goes.md)
+- [The day beside 0.9.0, after the work on speed](the-day-beside-0.9.0.md)
 - [The compiler left trained methods out, and ignored their profiles](warm-up-and-profiles.md)
 - [Tidewire's day at full size, through its faults](the-day-through-its-faults.md)
 - [Nodes that lack CPU](starved-nodes.md)
