@@ -30,7 +30,7 @@ It checked 3,575 acknowledged and 887 refused writes of the probe, 2,920 of its 
 | Over 6,000 regions failed over to one node, and back | The wait for returning nodes ended too soon | [The note](bugs/first_node_back_gets_every_region.md) |
 | The returning zone's standby deposed the active controller | Its claim had waited in the cut | [The note](bugs/returning_standby_deposes_controller.md) |
 
-Those fixes were shown on one machine, on a store with a bounded rate. The run itself has not been repeated.
+Those fixes were shown on one machine, on a store with a bounded rate. [Later runs](the-day-through-its-faults.md) repeated it on other stores.
 
 ## Afterwards
 

@@ -10,8 +10,8 @@ The log nodes' loops went from 1.8 cores to 3.2 and then 5.5, and leaders lost t
 
 **Fix.** An extent is counted once, when its file is first found overdue. It then keeps its file's and its region's sums up to date. Naming a topic's regions costs a look at each region, and a move lists one file's extents. It costs eight bytes an extent.
 
-With that, the same outage refused no write, and the loops took 2.6 cores. But a slow store then let regions flush only one by one, so the others' entries went to thousands of side files. Each move trimmed again, with five looks at every file, and the loops took 4.1 cores.
-A move now only starts the next. That second step has no test of its own.
+With that, the cluster took its full rate through the same outage, and the loops took 2.6 cores. But a slow store then let regions flush only one by one, so the others' entries went to thousands of side files. Each move trimmed again, with five looks at every file, and the loops took 4.1 cores.
+A move now only starts the next. That second step has no test of its own. On other machines, with a sound store, the loops then took 1.4 cores late in the same outage, against 1.1 to 1.3 when calm.
 
 **Tried in vain.** A test of the CPU time of idle ticks differed only twofold, since with tiny budgets the files outnumber the regions. One of their allocation was swamped by the scrub.
 
